@@ -6,4 +6,4 @@ Case `attachments_missing_after_pending_recreation`, found by a model tester. Th
 
 **Fix.** Such a read waits up to 0.5 s for the receipt. Without it, a list is incomplete and a download fails with 503.
 
-**Test.** `only_a_pending_put_of_a_deleted_record_is_a_recreation`, `the_attachments_of_a_record_are_never_missing_after_it_is_put_again`.
+**Test.** `the_attachments_of_a_record_are_never_missing_after_it_is_put_again`.

@@ -187,13 +187,13 @@ impl Device {
         self.client.is_record_deleted(storage, key)
     }
 
-    /// Returns the pending write that creates the deleted record under `key` again. No server lists its attachments yet.
-    pub fn find_pending_recreation(
+    /// Returns the last pending write that puts the record under `key`, unless the record is deleted after it.
+    pub fn find_pending_put(
         &mut self,
         storage: &mut dyn Storage,
         key: &RecordKey,
     ) -> Result<Option<WriteId>, StorageError> {
-        self.client.find_pending_recreation(storage, key)
+        self.client.find_pending_put(storage, key)
     }
 
     /// Returns whether an attachment that the device knows as missing may have returned with its record since.

@@ -165,28 +165,24 @@ impl Client {
         Ok(!descriptor.is_deleted && !record.is_deleted && may_be_newer)
     }
 
-    /// Returns the pending write that creates the deleted record under `key` again.
-    pub(crate) fn find_pending_recreation(
+    /// See [`crate::Device::find_pending_put`].
+    pub(crate) fn find_pending_put(
         &mut self,
         storage: &mut dyn Storage,
         key: &RecordKey,
     ) -> Result<Option<WriteId>, StorageError> {
-        let Some(last_index) = self.outbox.keys.find_by_key(key, self.outbox.pending_indexes().start).next_back()
-        else {
-            return Ok(None);
-        };
-        let mut entry = self.cache.load_entry(storage, key)?;
-        let indexes = self.outbox.keys.find_by_key(key, entry.get_first_needed_index());
-        let mut was_deleted = false;
-        for write in self.outbox.read_key_writes(storage, indexes, key)? {
-            was_deleted |= entry.is_deleted && write.receipt.is_none();
-            entry.overlay_writes(&[write]);
+        for index in Vec::from_iter(self.outbox.keys.find_by_key(key, self.outbox.pending_indexes().start).rev()) {
+            let write = self.outbox.read_record_write(storage, index, key)?;
+            if write.iter().flat_map(RecordWrite::list_changes).any(|change| change.operation == Operation::Put) {
+                let is_deleted = self.load_overlaid_entry(storage, key)?.is_deleted;
+                return Ok((!is_deleted).then(|| self.outbox.get_write_id(index)));
+            }
         }
-        Ok((was_deleted && entry.state.value().is_some()).then(|| self.outbox.get_write_id(last_index)))
+        Ok(None)
     }
 
     /// Returns whether the record under `key` exists after the saved writes that the device knows of.
-    fn has_saved_value(&mut self, storage: &mut dyn Storage, key: &RecordKey) -> Result<bool, StorageError> {
+    pub(super) fn has_saved_value(&mut self, storage: &mut dyn Storage, key: &RecordKey) -> Result<bool, StorageError> {
         let record = self.load_overlaid_entry(storage, key)?;
         Ok(record.state.value().is_some() && !record.overlay.is_replaced)
     }

@@ -43,7 +43,8 @@ impl Client {
         }
     }
 
-    /// Keeps a descriptor in `change`, which is leaving the outbox, out of the cache if its record's deletion is retained.
+    /// Keeps a descriptor in `change`, which is leaving the outbox, out of the cache if its record's deletion is retained
+    /// and no saved write has created that record again.
     pub(super) fn release_hidden_attachment(
         &mut self,
         storage: &mut dyn Storage,
@@ -53,7 +54,9 @@ impl Client {
         if self.find_retained_deletion(storage, &record_key)?.is_none() {
             return Ok(());
         }
-        if self.cache.load_entry(storage, &change.key)?.state.value().is_some() {
+        if self.cache.load_entry(storage, &change.key)?.state.value().is_some()
+            && !self.has_saved_value(storage, &record_key)?
+        {
             self.cache.update_entry(storage, &change.key, CacheEntry::forget_state)?;
         }
         if self.outbox.keys.find_by_attached_record(&record_key).nth(1).is_none() {

@@ -206,6 +206,23 @@ fn the_eviction_of_a_foreign_deletion_restores_no_attachment_of_the_outbox() {
 }
 
 #[test]
+fn an_attachment_before_the_recreation_of_its_record_stays_cached() {
+    let mut fixture = Fixture::create_online();
+    fixture.submit_write("a", Delete, Value::Null);
+    fixture.exchange_messages();
+    fixture.seal_log();
+    fixture.submit_changes(vec![create_photo_change()]).unwrap();
+    fixture.submit_write("a", Put, json!({}));
+    fixture.exchange_messages();
+
+    fixture.seal_log();
+
+    fixture.restart();
+    assert_eq!(is_photo_shown(&mut fixture), Ok(true));
+    assert!(!fixture.storage.entries.keys().any(|(_, key)| key.starts_with(b"deletion/")));
+}
+
+#[test]
 fn the_eviction_of_a_record_restores_no_attachment_of_a_delayed_answer() {
     let mut fixture = Fixture::create_online();
     fixture.server.save_change(create_change("a", Put, json!({})));
@@ -222,16 +239,19 @@ fn the_eviction_of_a_record_restores_no_attachment_of_a_delayed_answer() {
 }
 
 #[test]
-fn only_a_pending_put_of_a_deleted_record_is_a_recreation() {
+fn a_put_may_restore_attachments_until_it_is_saved_or_followed_by_a_deletion() {
     let mut fixture = Fixture::create_online();
-    for (operation, value, is_recreation) in
-        [(Put, json!({}), false), (Delete, Value::Null, false), (Put, json!({}), true), (Put, json!({}), false)]
-    {
-        let write_id = fixture.submit_write("a", operation, value);
-        let actual = fixture.client.find_pending_recreation(&mut fixture.storage, &create_key("a"));
-        assert_eq!(actual, Ok(is_recreation.then_some(write_id)));
-        fixture.exchange_messages();
+    let find_put = |fixture: &mut Fixture| fixture.client.find_pending_put(&mut fixture.storage, &create_key("a"));
+    for _ in 0..2 {
+        fixture.submit_write("a", Delete, Value::Null);
+        assert_eq!(find_put(&mut fixture), Ok(None));
+        let write_id = fixture.submit_write("a", Put, json!({}));
+        fixture.submit_write("a", Patch, json!({}));
+        assert_eq!(find_put(&mut fixture), Ok(Some(write_id)));
     }
+    fixture.exchange_messages();
+    fixture.submit_write("a", Patch, json!({}));
+    assert_eq!(find_put(&mut fixture), Ok(None));
 }
 
 #[test]

@@ -7,10 +7,12 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
-use pallas_codec::entry::{Operation, RecordKey, WriteId};
+use pallas_codec::entry::{Operation, RecordKey, WriteId, WritePosition};
 use pallas_codec::hash::Hash;
 use pallas_device_core::recent_uploads::load_upload_state;
-use pallas_device_core::{ClientError, Consistency, Read, RecordView, Source, UploadPart, UploadState, UploadStep};
+use pallas_device_core::{
+    ClientError, Consistency, Read, ReadValue, RecordView, Source, UploadPart, UploadState, UploadStep,
+};
 pub use pallas_wire::attachment::{ATTACHMENT_CHUNK_BYTES, Attachment, AttachmentKey, MAX_ATTACHMENT_BYTES};
 use pallas_wire::attachment::{MAX_NAME_BYTES, create_descriptor_prefix};
 use pallas_wire::collection::{ATTACHMENT_COLLECTION, CHUNK_COLLECTION};
@@ -20,10 +22,10 @@ use pallas_wire::write::{Change, MAX_SMALL_ATTACHMENT_BYTES};
 use tokio::sync::oneshot;
 
 use super::writes::{get_time_ms, refuse_reserved_collection};
-use super::{Answer, Device, ListOptions, create_key};
+use super::{Answer, DeferredReads, Device, ListOptions, STORAGE_TIMEOUT, create_key};
 use crate::runtime::{Command, Engine};
 
-/// How long a read of attachments waits for a pending write that creates their deleted record again.
+/// How long a read of attachments waits for each query about a record with a pending `put`, and for that write.
 const RECREATION_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// An attachment that is being written. Other readers see nothing of it before [`Self::finish`].
@@ -282,9 +284,10 @@ impl Device {
         consistency: Consistency,
     ) -> Result<Answer<Option<Attachment>>, ClientError> {
         let descriptor_key = create_valid_descriptor_key(key)?;
-        let is_recreation_pending = self.wait_for_recreation(key.create_record_key(), consistency).await?;
-        let (reader, deferred_reads) = self.defer_reads();
-        let answer = reader.get(ATTACHMENT_COLLECTION, &descriptor_key.id, consistency).await?;
+        let id = &descriptor_key.id;
+        let get_descriptor = |reader: Self| async move { reader.get(ATTACHMENT_COLLECTION, id, consistency).await };
+        let (answer, deferred_reads) =
+            self.read_descriptors(key.create_record_key(), consistency, get_descriptor, Option::is_none).await?;
         if answer.value.is_some() && self.is_record_deleted(key.create_record_key(), consistency, answer.source).await?
         {
             return answer.try_map(|_| Ok(None));
@@ -296,7 +299,7 @@ impl Device {
             {
                 return Err(ClientError::Offline);
             }
-        } else if answer.value.is_none() && is_recreation_pending {
+        } else if !answer.is_complete {
             return Err(ClientError::Timeout);
         }
         let answer = answer.try_map(|record| record.map(parse_descriptor).transpose())?;
@@ -313,10 +316,11 @@ impl Device {
     ) -> Result<Answer<Page<Attachment, String>>, ClientError> {
         validate_record_key(collection, id)?;
         let consistency = options.consistency;
-        let is_recreation_pending = self.wait_for_recreation(create_key(collection, id), consistency).await?;
-        let (reader, deferred_reads) = self.defer_reads();
-        let mut answer = reader.list(ATTACHMENT_COLLECTION, &create_descriptor_prefix(collection, id), options).await?;
-        answer.is_complete &= !is_recreation_pending;
+        let (prefix, options) = (&create_descriptor_prefix(collection, id), &options);
+        let list_descriptors =
+            |reader: Self| async move { reader.list(ATTACHMENT_COLLECTION, prefix, options.clone()).await };
+        let (answer, deferred_reads) =
+            self.read_descriptors(create_key(collection, id), consistency, list_descriptors, |_| true).await?;
         if !answer.value.items.is_empty()
             && self.is_record_deleted(create_key(collection, id), consistency, answer.source).await?
         {
@@ -329,16 +333,43 @@ impl Device {
         Ok(answer)
     }
 
-    /// A server hides the attachments of a deleted record until it has saved the write that creates it again. Returns
-    /// whether such a write is still pending.
-    async fn wait_for_recreation(&self, key: RecordKey, consistency: Consistency) -> Result<bool, ClientError> {
-        if consistency == Consistency::Confirmed {
-            return Ok(false);
+    /// A server hides the attachments of the record under `key` until it has saved the `put` that follows its deletion.
+    /// An answer that may lack some for that reason is read again after the receipt, or else marked as incomplete.
+    async fn read_descriptors<T, Reading: Future<Output = Result<Answer<T>, ClientError>>>(
+        &self,
+        key: RecordKey,
+        consistency: Consistency,
+        start_read: impl Fn(Self) -> Reading,
+        may_lack_descriptor: fn(&T) -> bool,
+    ) -> Result<(Answer<T>, DeferredReads), ClientError> {
+        let local_key = key.clone();
+        let find_put = move |engine: &mut Engine| Ok(engine.machine.find_pending_put(&mut engine.store, &local_key)?);
+        let put_id = if consistency == Consistency::Confirmed { None } else { self.call_engine(find_put).await? };
+        let (reader, deferred_reads) = self.defer_reads();
+        let mut answer = start_read(reader).await?;
+        if let Some(put_id) = put_id.filter(|_| answer.source != Source::Local && may_lack_descriptor(&answer.value))
+            && self.may_have_been_deleted(key, answer.position).await.unwrap_or(true)
+        {
+            if self.get_status().has_quorum && self.wait_saved(put_id, RECREATION_TIMEOUT).await?.is_some() {
+                let (reader, deferred_reads) = self.defer_reads();
+                return Ok((start_read(reader).await?, deferred_reads));
+            }
+            answer.is_complete = false;
         }
-        let find_write =
-            move |engine: &mut Engine| Ok(engine.machine.find_pending_recreation(&mut engine.store, &key)?);
-        let Some(write_id) = self.call_engine(find_write).await? else { return Ok(false) };
-        Ok(!self.get_status().has_quorum || self.wait_saved(write_id, RECREATION_TIMEOUT).await?.is_none())
+        Ok((answer, deferred_reads))
+    }
+
+    /// Returns false if the server shows that the record under `key` existed at `position`, or has never been written.
+    async fn may_have_been_deleted(&self, key: RecordKey, position: WritePosition) -> Result<bool, ClientError> {
+        let read_saved = |query| {
+            let read = Read { timeout: RECREATION_TIMEOUT, ..Read::new(query, Consistency::Confirmed) };
+            self.send_command(STORAGE_TIMEOUT, |responder| Command::Read(read, responder))
+        };
+        if let ReadValue::Record(Some(record)) = read_saved(Query::Get { key: key.clone() }).await?.value {
+            return Ok(record.version > Some(position));
+        }
+        let history = read_saved(Query::History { key, after: WritePosition(0), limit: 1 }).await?;
+        Ok(!matches!(history.value, ReadValue::Entries(Page { items, next: None }) if items.is_empty()))
     }
 
     /// Returns whether the record under `key` has a deletion that an answer from `source` may lack.

@@ -140,12 +140,12 @@ fn the_attachments_of_a_record_are_never_missing_after_it_is_put_again() {
     let (_site, _primary, devices) = Site::start(7);
     let (device, path) = (&devices[0], "/v1/records/patients/1");
     device.save_write("PUT", "patients/1/attachments/scan", &json!("scan"));
-    for _ in 0..5 {
-        device.save_write("DELETE", "patients/1", &Value::Null);
+    for deleter in devices[..2].iter().cycle().take(20) {
+        deleter.save_write("DELETE", "patients/1", &Value::Null);
         assert_eq!(device.send_request("PUT", path, &json!({})).0, 202);
         let (code, page) = device.send_request("GET", &format!("{path}/attachments"), &Value::Null);
         assert!(code == 503 || page["complete"] == false || page["items"][0]["name"] == "scan", "{code} {page}");
-        device.save_write("DELETE", "patients/1", &Value::Null);
+        deleter.save_write("DELETE", "patients/1", &Value::Null);
         assert_eq!(device.send_request("PUT", path, &json!({})).0, 202);
         assert_ne!(device.send_request("GET", &format!("{path}/attachments/scan"), &Value::Null).0, 404);
     }
