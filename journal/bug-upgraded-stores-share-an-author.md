@@ -14,4 +14,4 @@ Cases `copies_share_tag_after_upgrade` and `upgrade_hides_namesake_write`, found
 - **Tests.** `an_upgraded_store_tells_its_earlier_runs_from_a_namesakes_write_that_precedes_its_backlog`,
   `an_upgraded_store_owns_only_its_listed_producers_and_the_writes_before_an_incomplete_list`.
 - **Cost.** One round trip and one unlisted log entry for each upgraded store. Unread own edits of one record in more than 16 runs of an earlier
-  release count as another device's. Before the device's oldest receipt, only the name decides.
+  release counted as another device's, [until the limit rose](bug-own-edits-of-many-runs-count-as-foreign.md). Before the device's oldest receipt, only the name decides.

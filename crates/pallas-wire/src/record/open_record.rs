@@ -67,7 +67,7 @@ impl OpenRecord {
     /// Returns whether a write without a store tag may follow `version`. A `put` or `delete` hides the authors before it.
     pub fn may_have_untagged_write_after(&self, version: WritePosition) -> bool {
         let provenance = &self.replay.provenance;
-        provenance.writes.untagged.get_last_position().max(provenance.origin.last_position) > version
+        provenance.writes.untagged.get_last_position().max(provenance.origin.get_last_position()) > version
     }
 
     pub fn meets_precondition<L: LogReader + ?Sized>(
@@ -78,10 +78,10 @@ impl OpenRecord {
     ) -> Result<bool, L::Error> {
         let Some(expected) = change.if_version else { return Ok(true) };
         let (writes, reader) = (&self.replay.provenance.writes, Reader { read_version: expected, ..author });
-        if expected == self.replay.document.as_ref().map_or(WritePosition(0), |_| writes.last_position) {
+        if expected == self.replay.document.as_ref().map_or(WritePosition(0), |_| writes.get_last_position()) {
             return Ok(true);
         }
-        if !change.follows_own_writes() || expected > writes.last_position || writes.has_unseen_write(reader) {
+        if !change.follows_own_writes() || expected > writes.get_last_position() || writes.has_unseen_write(reader) {
             return Ok(false);
         }
         match reader.rules {
@@ -117,7 +117,7 @@ impl OpenRecord {
             if provenance.writes.has_unseen_write(reader) {
                 return Ok(false);
             }
-            as_of = WritePosition(provenance.origin.last_position.0.saturating_sub(1));
+            as_of = WritePosition(provenance.origin.get_last_position().0.saturating_sub(1));
         }
         self.checked_reader = checked_reader;
         Ok(true)
@@ -131,7 +131,7 @@ impl OpenRecord {
         key: &RecordKey,
         reader: Reader<'_>,
     ) -> Result<bool, L::Error> {
-        let mut position = self.replay.provenance.origin.last_position;
+        let mut position = self.replay.provenance.origin.get_last_position();
         for _ in 0..MAX_TRACED_PUTS {
             if reader.read_version == WritePosition(0) || position <= reader.read_version {
                 break;
@@ -140,7 +140,7 @@ impl OpenRecord {
             if earlier.writes.has_unseen_write(reader) {
                 return Ok(true);
             }
-            position = earlier.origin.last_position;
+            position = earlier.origin.get_last_position();
         }
         Ok(false)
     }
@@ -301,7 +301,7 @@ impl OpenRecord {
             if !put.has_unseen_write(reader) {
                 break;
             }
-            let earlier = self.load_replaced_state(log, key, put.last_position)?;
+            let earlier = self.load_replaced_state(log, key, put.get_last_position())?;
             let has_unseen_value = || {
                 has_changed_since(&mut diff, earlier.document.as_mut(), reader)
                     || earlier.provenance.has_unseen_edit(&diff, reader)

@@ -51,15 +51,34 @@ impl<'a> Reader<'a> {
 /// Some writes, reduced to what identifies the newest one that a given author did not write.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Authorship {
-    last_device: Arc<str>,
-    pub last_position: WritePosition,
-    /// The newest write under a name other than `last_device`, or 0.
-    other_device_position: WritePosition,
+    names: NewestNames,
     /// The writes whose ids have a store tag, and the others.
     tagged: NewestTags,
     pub untagged: UntaggedWrites,
     /// All writes, by [`ProducerId::get_opening_tag`].
     openings: NewestTags,
+}
+
+/// Some writes, reduced to the newest ones of two different device names.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct NewestNames {
+    last_device: Arc<str>,
+    pub last_position: WritePosition,
+    /// The newest write under a name other than `last_device`, or 0.
+    pub other_device_position: WritePosition,
+}
+
+impl NewestNames {
+    pub fn get_other_device_position(&self, device: &str) -> WritePosition {
+        if *self.last_device == *device { self.other_device_position } else { self.last_position }
+    }
+
+    pub fn add_writes(&mut self, other: &Self) {
+        let last = if other.last_position > self.last_position { other } else { &*self };
+        let device = &last.last_device;
+        let other_device_position = self.get_other_device_position(device).max(other.get_other_device_position(device));
+        *self = Self { other_device_position, ..last.clone() };
+    }
 }
 
 /// Some writes, reduced to the newest ones of two different results of [`ProducerId::get_store_tag`].
@@ -86,54 +105,48 @@ impl NewestTags {
 
 impl Authorship {
     pub fn new(&LogEntry { ref device, position, write_id, .. }: &LogEntry) -> Self {
-        let writes = Self { last_device: device.clone(), last_position: position, ..Self::default() };
+        let names = NewestNames { last_device: device.clone(), last_position: position, ..NewestNames::default() };
         let tags = NewestTags {
             last_position: position,
             last_tag: write_id.producer.get_store_tag(),
             ..NewestTags::default()
         };
-        let writes = Self { openings: NewestTags { last_tag: write_id.producer.get_opening_tag(), ..tags }, ..writes };
-        match write_id.producer.has_store_tag() {
-            true => Self { tagged: tags, ..writes },
-            false => Self { untagged: UntaggedWrites(vec![(position, tags.last_tag)]), ..writes },
-        }
+        let openings = NewestTags { last_tag: write_id.producer.get_opening_tag(), ..tags };
+        let (tagged, untagged) = match write_id.producer.has_store_tag() {
+            true => (tags, UntaggedWrites::default()),
+            false => (NewestTags::default(), UntaggedWrites::new(names.clone(), tags.last_tag)),
+        };
+        Self { names, tagged, untagged, openings }
+    }
+
+    pub fn get_last_position(&self) -> WritePosition {
+        self.names.last_position
     }
 
     pub fn has_unseen_write(&self, reader: Reader<'_>) -> bool {
-        let Reader { device, producer, is_tag_shared, rules, read_version, inherited } = reader;
-        let store_tag = producer.get_store_tag();
-        let is_namesake_unseen = match rules {
-            Rules::V0_1 | Rules::V0_2 => false,
+        let Reader { device, producer, is_tag_shared, rules, read_version, .. } = reader;
+        let other_device_position = self.names.get_other_device_position(device);
+        match rules {
+            Rules::V0_1 | Rules::V0_2 => other_device_position > read_version,
             Rules::V0_4 if is_tag_shared => {
-                self.openings.get_other_tag_position(producer.get_opening_tag()) > read_version
+                other_device_position.max(self.openings.get_other_tag_position(producer.get_opening_tag()))
+                    > read_version
             }
+            // A tag outlasts a change of the device name. The server marks one that two stores have as shared.
             Rules::V0_4 if producer.has_store_tag() => {
-                self.tagged.get_other_tag_position(store_tag) > read_version
-                    || self.untagged.has_foreign_write(read_version, store_tag, inherited)
+                self.tagged.get_other_tag_position(producer.get_store_tag()) > read_version
+                    || self.untagged.has_foreign_write(reader)
             }
             // A store's untagged writes precede its tagged ones, so a tagged write belongs to another store.
-            Rules::V0_4 => self.tagged.last_position > read_version,
-        };
-        is_namesake_unseen || self.get_other_device_position(device) > read_version
-    }
-
-    fn get_other_device_position(&self, device: &str) -> WritePosition {
-        if *self.last_device == *device { self.other_device_position } else { self.last_position }
+            Rules::V0_4 => other_device_position.max(self.tagged.last_position) > read_version,
+        }
     }
 
     pub fn add_writes(&mut self, other: &Self) {
-        let untagged = std::mem::take(&mut self.untagged);
-        let last = if other.last_position > self.last_position { other } else { &*self };
-        let device = &last.last_device;
-        let other_device_position = self.get_other_device_position(device).max(other.get_other_device_position(device));
-        *self = Self {
-            last_device: device.clone(),
-            last_position: last.last_position,
-            other_device_position,
-            tagged: self.tagged.merge_writes(other.tagged),
-            untagged: untagged.merge_writes(&other.untagged, other_device_position),
-            openings: self.openings.merge_writes(other.openings),
-        };
+        self.names.add_writes(&other.names);
+        self.tagged = self.tagged.merge_writes(other.tagged);
+        self.untagged.add_writes(&other.untagged);
+        self.openings = self.openings.merge_writes(other.openings);
     }
 }
 
@@ -193,7 +206,7 @@ impl Provenance {
 
     /// Returns whether `diff` replaces the result of a `patch` or `increment` that `reader` has not seen.
     pub fn has_unseen_edit(&self, diff: &Diff, reader: Reader<'_>) -> bool {
-        let edit_reader = Reader { read_version: reader.read_version.max(self.origin.last_position), ..reader };
+        let edit_reader = Reader { read_version: reader.read_version.max(self.origin.get_last_position()), ..reader };
         self.has_unseen_member(diff, edit_reader, reader.may_have_missed_removal())
     }
 

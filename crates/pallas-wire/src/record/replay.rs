@@ -32,17 +32,17 @@ impl KeyState {
 
     /// Returns the position of the last effective write, which may be a deletion, or 0.
     pub fn get_version(&self) -> WritePosition {
-        self.provenance.writes.last_position
+        self.provenance.writes.get_last_position()
     }
 
     /// Returns `None` for a record that exists, or was never written.
     pub fn get_deletion_position(&self) -> Option<WritePosition> {
-        Some(self.provenance.writes.last_position).filter(|position| self.value.is_none() && position.0 > 0)
+        Some(self.provenance.writes.get_last_position()).filter(|position| self.value.is_none() && position.0 > 0)
     }
 
     /// Returns the position of the last effective `put` or `delete`, or 0.
     pub fn get_base_position(&self) -> WritePosition {
-        self.provenance.origin.last_position
+        self.provenance.origin.get_last_position()
     }
 
     pub(super) fn get_value_size(&self) -> usize {

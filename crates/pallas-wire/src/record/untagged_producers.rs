@@ -3,11 +3,12 @@
 use pallas_codec::entry::{RecordKey, WritePosition};
 use serde::{Deserialize, Serialize};
 
+use super::provenance::{NewestNames, Reader};
 use crate::bounded::deserialize_bounded;
 use crate::collection::ORIGIN_COLLECTION;
 
-/// Behind this many of a record's untagged producers, any further one counts as that of another store.
-const MAX_TRACED_PRODUCERS: usize = 16;
+/// A store lists at most [`UntaggedProducers::MAX_COUNT`] producers before its last, so one of this many is foreign.
+const MAX_TRACED_PRODUCERS: usize = UntaggedProducers::MAX_COUNT + 2;
 
 /// The producers that a store had before 0.4.0, as its device reports them and the server logs them.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,33 +38,42 @@ pub(super) struct InheritedWrites {
     pub unlisted_position: WritePosition,
 }
 
-/// The newest write of each of the newest untagged producers of a value, newest first.
+/// The writes to a value whose ids have no store tag.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct UntaggedWrites(pub Vec<(WritePosition, [u8; 3])>);
+pub(super) struct UntaggedWrites {
+    names: NewestNames,
+    /// The newest write of each of the newest producers, newest first.
+    producers: Vec<(WritePosition, [u8; 3])>,
+}
 
 impl UntaggedWrites {
+    pub fn new(write: NewestNames, tag: [u8; 3]) -> Self {
+        Self { producers: vec![(write.last_position, tag)], names: write }
+    }
+
     pub fn get_last_position(&self) -> WritePosition {
-        self.0.first().map(|&(position, _)| position).unwrap_or_default()
+        self.names.last_position
     }
 
-    pub fn has_foreign_write(&self, after: WritePosition, store_tag: [u8; 3], inherited: &InheritedWrites) -> bool {
-        let writes = self.0.iter().take_while(|(position, _)| *position > after.max(inherited.unlisted_position));
-        let is_own = |tag| tag == store_tag || inherited.earlier_tags.contains(&tag);
-        writes.enumerate().any(|(index, &(_, tag))| index == MAX_TRACED_PRODUCERS || !is_own(tag))
+    /// Returns whether a write after the version of `reader` has another name, or a producer that its store never had.
+    pub fn has_foreign_write(&self, Reader { device, producer, read_version, inherited, .. }: Reader<'_>) -> bool {
+        let start_position = read_version.max(inherited.unlisted_position);
+        let mut writes = self.producers.iter().take_while(|(position, _)| *position > start_position);
+        self.names.get_other_device_position(device) > read_version
+            || writes.any(|(_, tag)| *tag != producer.get_store_tag() && !inherited.earlier_tags.contains(tag))
     }
 
-    /// Keeps only the newest of the writes up to `other_device_position`. Whoever has missed one of them has also missed
-    /// a write of another name.
-    pub fn merge_writes(mut self, other: &Self, other_device_position: WritePosition) -> Self {
-        for &(position, tag) in &other.0 {
-            match self.0.iter_mut().find(|write| write.1 == tag) {
+    /// Omits the producers up to the newest write of another name, because whoever has missed one has missed two names.
+    pub fn add_writes(&mut self, other: &Self) {
+        self.names.add_writes(&other.names);
+        for &(position, tag) in &other.producers {
+            match self.producers.iter_mut().find(|write| write.1 == tag) {
                 Some(write) => write.0 = write.0.max(position),
-                None => self.0.push((position, tag)),
+                None => self.producers.push((position, tag)),
             }
         }
-        self.0.sort_unstable_by(|left, right| right.cmp(left));
-        let newer_count = self.0.partition_point(|(position, _)| *position > other_device_position);
-        self.0.truncate(newer_count.clamp(1, MAX_TRACED_PRODUCERS + 1));
-        self
+        self.producers.retain(|(position, _)| *position > self.names.other_device_position);
+        self.producers.sort_unstable_by(|left, right| right.cmp(left));
+        self.producers.truncate(MAX_TRACED_PRODUCERS);
     }
 }

@@ -61,6 +61,25 @@ fn an_author_is_a_store_and_not_a_name() {
 }
 
 #[test]
+fn a_store_owns_its_tagged_writes_under_a_former_name() {
+    let mut untagged_producer = ProducerId([1; 12]);
+    untagged_producer.0[11] = OTHER_NAME_BYTE;
+    for (producer, is_own) in [(create_producer(1, OTHER_NAME_BYTE), true), (untagged_producer, false)] {
+        let earlier = [
+            create_foreign_write(Put, "{}"),
+            (producer, create_change("a", Patch, r#"{"a":1}"#)),
+            (ProducerId([1; 12]), create_change("a", Patch, r#"{"b":1}"#)),
+        ];
+        for (last, rejection) in
+            [(create_own_write(Patch, r#"{"a":2}"#), Overwrote), (create_conditional_put(1), Conflict)]
+        {
+            let outcomes = evaluate_last_write(&[&earlier[..], &[last]].concat());
+            assert_eq!(outcomes, [rejection, if is_own { Applied } else { rejection }], "{producer}");
+        }
+    }
+}
+
+#[test]
 fn a_device_without_store_tags_owns_only_the_untagged_writes_of_its_name() {
     for (producer, expected) in [(ProducerId([2; 12]), Applied), (create_producer(2, 2), Overwrote)] {
         let writes = [
@@ -100,6 +119,7 @@ fn an_upgraded_store_owns_only_its_listed_producers_and_the_writes_before_an_inc
         (vec![9, 3, 2], vec![2, 3], false, Applied),
         (vec![3, 9, 2], vec![2, 3], false, Conflict),
         (Vec::from_iter(2..18), Vec::from_iter(2..18), true, Applied),
+        (Vec::from_iter(2..255), Vec::from_iter(2..255), true, Applied),
         (Vec::from_iter(2..40), Vec::from_iter(3..40), true, Conflict),
     ] {
         let earlier_tags = earlier_bytes.iter().map(|&byte| [byte; 3]).collect();
