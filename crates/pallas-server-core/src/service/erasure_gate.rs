@@ -149,7 +149,7 @@ impl ErasureGate {
         erasures.any(|(change, erasure)| {
             let erasure = &self.filter.index.resolve_erasure(erasure, change.read_version.or(change.if_version));
             let author = self.authors.entry(connection).or_default();
-            let is_in_old_backlog = self.backlogs.precedes_marker(connection, write.id, erasure.position);
+            let is_in_old_backlog = self.backlogs.precedes_marker(connection, (write.id, write.time_ms), erasure);
             match author.knows_erasure((write.id, write.time_ms), change, erasure, is_in_old_backlog) {
                 Ok(_) => return false,
                 Err(MissingInput::BacklogEvidence) => self.backlogs.await_evidence(connection),
@@ -180,7 +180,7 @@ impl ErasureGate {
             _ if Mutation::NoErasureFilter.is_enabled() => true,
             Source::Device(connection) => self.authors.get(&connection).is_some_and(|author| {
                 let erasure = &index.resolve_erasure(erasure, change.read_version.or(change.if_version));
-                let is_in_old_backlog = self.backlogs.precedes_marker(connection, id, erasure.position);
+                let is_in_old_backlog = self.backlogs.precedes_marker(connection, (id, time_ms), erasure);
                 author.knows_erasure((id, time_ms), change, erasure, is_in_old_backlog).unwrap_or(false)
             }),
             _ => erasure.position <= self.planned_position,
@@ -246,6 +246,7 @@ mod tests {
     use pallas_wire::time::Instant;
 
     use super::*;
+    use crate::context::Session;
 
     fn create_write(producer: u8, time_ms: i64, changes: Vec<Change>) -> AdmittedWrite {
         let id = WriteId { producer: ProducerId([producer; 12]), sequence: 1 };
@@ -319,7 +320,7 @@ mod tests {
             let query = Query::Changes { filter, after: WritePosition(0), limit: 8 };
             let request = ReadRequest { read_id: 1, query, producers: Vec::new(), allow_stale: false };
             let (now, peer) = (Instant::default(), Peer::new(PublicKey([1; 32]), "ana", Role::Device));
-            gate.backlogs.record_request(now, ConnectionId(1), &peer, &ClientRequest::Read(request));
+            gate.backlogs.record_request(now, ConnectionId(1), &Session::new(peer), &ClientRequest::Read(request));
             gate.backlogs.record_offer(ConnectionId(1), std::slice::from_ref(&earlier_write), !is_backlog_admitted);
             gate.record_dequeued(Source::Device(ConnectionId(1)), earlier_write.id);
             let change = Change {

@@ -8,17 +8,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use pallas_codec::entry::{WriteId, WritePosition};
-use pallas_codec::signing::PublicKey;
 use pallas_wire::client_message::{ClientRequest, ReadRequest};
 use pallas_wire::collection::ERASURE_COLLECTION;
 use pallas_wire::compatibility::Release;
-use pallas_wire::identity::Peer;
-use pallas_wire::ids::ConnectionId;
+use pallas_wire::erasure::Erasure;
+use pallas_wire::ids::{ConnectionId, StoreId};
 use pallas_wire::query::Query;
 use pallas_wire::time::Instant;
 use pallas_wire::write::{Receipt, Write};
 
 use super::logged_backlogs::LoggedBacklogs;
+use crate::context::Session;
 
 /// How far one message may lag behind another that a device has sent with it.
 const MAX_MESSAGE_LAG: Duration = Duration::from_secs(4);
@@ -28,7 +28,7 @@ const MAX_LAG_PER_BYTE: Duration = Duration::from_micros(500);
 
 #[derive(Debug)]
 struct Backlog {
-    device_key: PublicKey,
+    store_id: StoreId,
     /// The device had not applied the markers after this position when it accepted some write of the backlog.
     applied_position: Option<WritePosition>,
     has_requested_markers: bool,
@@ -52,7 +52,7 @@ impl Backlog {
 pub struct FirstBacklogs {
     backlogs: BTreeMap<ConnectionId, Backlog>,
     /// The `applied_position` of each device whose backlog is unfinished, for its next connection.
-    unfinished_positions: BTreeMap<PublicKey, WritePosition>,
+    unfinished_positions: BTreeMap<StoreId, WritePosition>,
     /// The same for the next server.
     pub logged: LoggedBacklogs,
     /// The connections whose backlog may have writes of release 0.2.
@@ -61,15 +61,27 @@ pub struct FirstBacklogs {
 }
 
 impl FirstBacklogs {
-    pub fn record_request(&mut self, now: Instant, connection: ConnectionId, peer: &Peer, request: &ClientRequest) {
+    pub fn record_request(
+        &mut self,
+        now: Instant,
+        connection: ConnectionId,
+        session: &Session,
+        request: &ClientRequest,
+    ) {
         // From 0.4, a device reports its writes of release 0.2 unasked.
-        if peer.release < Release::V0_4 {
+        if session.peer.release < Release::V0_4 {
             self.record_legacy_outbox(connection);
         }
-        let key = peer.key;
+        // The backlog outlasts both the store's credential and, after damage, its current id.
+        let report = session.report.as_ref();
+        let store_id = report.map(|report| report.original_store_id.unwrap_or(report.store_id)).unwrap_or_default();
         let backlog = self.backlogs.entry(connection).or_insert_with(|| Backlog {
-            device_key: key,
-            applied_position: self.unfinished_positions.get(&key).copied().or(self.logged.find_applied_position(key)),
+            store_id,
+            applied_position: self
+                .unfinished_positions
+                .get(&store_id)
+                .copied()
+                .or(self.logged.find_applied_position(store_id)),
             has_requested_markers: false,
             ready_time: None,
             first_upload_time: None,
@@ -110,7 +122,7 @@ impl FirstBacklogs {
         if let Some(backlog) = self.backlogs.get_mut(&connection).filter(|backlog| backlog.last_write.is_none())
             && let Some(write) = writes.last().filter(|_| !has_backlog)
         {
-            self.logged.record_last_write(backlog.device_key, *backlog.last_write.insert(write.id));
+            self.logged.record_last_write(backlog.store_id, *backlog.last_write.insert(write.id));
         }
     }
 
@@ -127,7 +139,7 @@ impl FirstBacklogs {
         backlog.is_admitted = backlog.is_dequeued();
         backlog.last_dequeued = Some(write_id);
         if backlog.is_dequeued() {
-            self.unfinished_positions.remove(&backlog.device_key);
+            self.unfinished_positions.remove(&backlog.store_id);
         }
     }
 
@@ -138,18 +150,20 @@ impl FirstBacklogs {
     }
 
     /// Returns whether the next or the last dequeued write, `write_id`, is in a backlog from before the device applied
-    /// the marker at `position`. `None` until the evidence is complete.
+    /// the marker of `erasure`. `None` until the evidence is complete.
     pub fn precedes_marker(
         &self,
         connection: ConnectionId,
-        write_id: WriteId,
-        position: WritePosition,
+        (write_id, time_ms): (WriteId, i64),
+        erasure: &Erasure,
     ) -> Option<bool> {
         let Some(backlog) = self.backlogs.get(&connection) else { return Some(true) };
         if backlog.is_admitted || (backlog.is_dequeued() && backlog.last_write != Some(write_id)) {
             return Some(false);
         }
-        let lacks_marker = backlog.applied_position.is_some_and(|applied| applied < position);
+        // A server before 0.4 may have answered the request for its marker, and has left no evidence but the write's date.
+        let lacks_marker = backlog.applied_position.is_some_and(|applied| applied < erasure.position)
+            || (!erasure.logs_backlogs && time_ms < erasure.time_ms);
         (lacks_marker || backlog.is_evidence_complete).then_some(lacks_marker)
     }
 
@@ -173,10 +187,10 @@ impl FirstBacklogs {
         backlog.applied_position = backlog.applied_position.into_iter().chain(position).min();
         let is_unfinished = backlog.first_upload_time.is_some() && !backlog.is_dequeued();
         let Some(applied_position) = backlog.applied_position.filter(|_| is_unfinished) else { return };
-        self.unfinished_positions.insert(backlog.device_key, applied_position);
+        self.unfinished_positions.insert(backlog.store_id, applied_position);
         if backlog.has_requested_markers && self.legacy_connections.contains(&connection) {
-            self.logged.record_start(backlog.device_key, applied_position);
-            backlog.last_write.into_iter().for_each(|id| self.logged.record_last_write(backlog.device_key, id));
+            self.logged.record_start(backlog.store_id, applied_position);
+            backlog.last_write.into_iter().for_each(|id| self.logged.record_last_write(backlog.store_id, id));
         }
     }
 }

@@ -199,7 +199,7 @@ impl Service {
             roster.send_reply(context, connection, reply);
         }
         if let Some(session) = context.sessions.get(&connection) {
-            self.admission.erasures.backlogs.record_request(context.now, connection, &session.peer, &request);
+            self.admission.erasures.backlogs.record_request(context.now, connection, session, &request);
         }
         match request {
             ClientRequest::Inquire(write_ids) => {

@@ -2,10 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use pallas_codec::entry::{ProducerId, WriteId};
+use pallas_codec::entry::{Operation, ProducerId, WriteId};
 use pallas_wire::ids::ConnectionId;
 use pallas_wire::record::UntaggedProducers;
-use pallas_wire::write::AdmittedWrite;
+use pallas_wire::write::{AdmittedWrite, Change};
 
 use super::offer_queue::OfferedWrite;
 use super::producer_table::ProducerTable;
@@ -58,7 +58,10 @@ impl UpgradedStores {
         let id = derive_list_id(list.store_tag, device);
         (self.sent_queries.contains(&(connection, list.store_tag)) && self.queued_lists.insert(id)).then(|| {
             let value = serde_json::to_vec(list).expect("JSON supports every field");
-            create_record_write(id, UntaggedProducers::create_key(list.store_tag, device), value)
+            create_record_write(
+                id,
+                Change::new(UntaggedProducers::create_key(list.store_tag, device), Operation::Put, value),
+            )
         })
     }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use pallas_codec::entry::{LogEntry, Operation, Outcome, RecordKey, WriteId, WritePosition};
 use pallas_server_core::archive::is_generated_by_salvage;
-use pallas_wire::collection::{ERASURE_COLLECTION, ORIGIN_COLLECTION};
+use pallas_wire::collection::{ERASURE_COLLECTION, ORIGIN_COLLECTION, get_owning_collection};
 use pallas_wire::erasure::ErasureMarker;
 use pallas_wire::record::LogReader;
 
@@ -55,7 +55,7 @@ pub(super) fn is_masked_log(log: &[LogEntry], entries: &[LogEntry]) -> bool {
     [Outcome::Erased, Outcome::Conflict].into_iter().any(|outcome| {
         let convert_entry =
             |entry: LogEntry| if entry.outcome == Outcome::Erased { LogEntry { outcome, ..entry } } else { entry };
-        let listed = log.iter().filter(|entry| entry.key.collection != ORIGIN_COLLECTION);
+        let listed = log.iter().filter(|entry| get_owning_collection(&entry.key) != ORIGIN_COLLECTION);
         listed.map(|entry| convert_entry(mask_entry(log, entry))).eq(entries.iter().cloned())
     })
 }

@@ -10,7 +10,7 @@ use std::time::Duration;
 use pallas_codec::entry::{LogEntry, Operation, Outcome, RecordKey, WriteId, WritePosition};
 use pallas_device_core::{ClientError, Consistency, Read, ReadOutput, ReadValue, RecordView, Source};
 use pallas_wire::client_message::ReadRefusal;
-use pallas_wire::collection::ORIGIN_COLLECTION;
+use pallas_wire::collection::{ORIGIN_COLLECTION, get_owning_collection};
 use pallas_wire::ids::{BranchId, Epoch};
 use pallas_wire::query::Query;
 use pallas_wire::record::LogReader;
@@ -203,8 +203,8 @@ impl History {
             return false;
         }
         // The server logs its annotations outside any plan.
-        let is_salvaged =
-            self.salvaged_writes.contains(&(epoch.branch(), id)) || entry.key.collection == ORIGIN_COLLECTION;
+        let is_salvaged = self.salvaged_writes.contains(&(epoch.branch(), id))
+            || get_owning_collection(&entry.key) == ORIGIN_COLLECTION;
         if is_salvaged && self.is_correction(epoch.branch(), entry, offset) {
             self.check_correction(environment, epoch.branch(), entry);
             return true;

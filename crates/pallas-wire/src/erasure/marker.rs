@@ -28,6 +28,9 @@ pub struct ErasureMarker {
     /// For a salvaged marker, the listed uploads that it omits, by the position of a progress record or descriptor.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub listed_uploads: Vec<WritePosition>,
+    /// Whether the server that created the marker logs the backlogs that precede it (rule E4), as releases from 0.4 do.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub logs_backlogs: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -89,7 +92,16 @@ impl ErasureMarker {
     /// Returns a marker that erases nothing.
     pub fn new(reason: ErasureReason) -> Self {
         let (key_digests, origins, retained_digests, erased_positions, listed_uploads) = Default::default();
-        Self { reason, key_digests, is_complete: false, origins, retained_digests, erased_positions, listed_uploads }
+        Self {
+            reason,
+            key_digests,
+            is_complete: false,
+            origins,
+            retained_digests,
+            erased_positions,
+            listed_uploads,
+            logs_backlogs: true,
+        }
     }
 
     /// Returns the changes of the write that erases `keys`.
@@ -111,7 +123,7 @@ impl ErasureMarker {
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        serde_json::to_vec(self).expect("a marker has only strings, integers and a flag")
+        serde_json::to_vec(self).expect("a marker has only strings, integers and flags")
     }
 }
 

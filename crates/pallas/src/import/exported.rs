@@ -7,7 +7,7 @@ use pallas_server::admin::record_history::IMPORT_DEVICE_NAME;
 use pallas_wire::attachment::Attachment;
 use pallas_wire::collection::{
     ATTACHMENT_COLLECTION, CHUNK_COLLECTION, ENROLMENT_COLLECTION, ERASURE_COLLECTION, ORIGIN_COLLECTION,
-    RESOLVED_CONFLICT_COLLECTION, is_portable_collection, is_reserved_collection,
+    RESOLVED_CONFLICT_COLLECTION, get_owning_collection, is_portable_collection, is_reserved_collection,
 };
 use pallas_wire::write::Change;
 use serde_json::Value;
@@ -45,9 +45,10 @@ fn convert_header(mut header: PartHeader, options: &RowOptions) -> Row {
 }
 
 fn convert_write(line: ExportLine<'_>, input: &Input, options: &RowOptions) -> Result<Option<Row>> {
+    let key = RecordKey { collection: line.collection.to_string(), id: line.id.to_string() };
     // Resolved conflicts, enrolments, erasures and origins name positions and keys of the site that exported them.
     let is_site_state = matches!(
-        &*line.collection,
+        get_owning_collection(&key),
         RESOLVED_CONFLICT_COLLECTION | ENROLMENT_COLLECTION | ERASURE_COLLECTION | ORIGIN_COLLECTION
     );
     if !line.outcome.is_none_or(Outcome::is_effective) || is_site_state {
@@ -55,7 +56,6 @@ fn convert_write(line: ExportLine<'_>, input: &Input, options: &RowOptions) -> R
     }
     ensure!(is_portable_collection(&line.collection), "collection name {:?} is reserved", line.collection);
     let (value, previous_position) = (line.decode_value()?, line.position.and(line.version));
-    let key = RecordKey { collection: line.collection.into(), id: line.id.into() };
     let mut change = Change::new(key, line.op.unwrap_or(Operation::Put), value);
     if let Some(collection) = &options.collection {
         rename_collection(&mut change, collection)?;

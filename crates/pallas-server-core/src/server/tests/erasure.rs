@@ -2,7 +2,7 @@
 
 use pallas_codec::entry::{ProducerId, RecordKey, WriteId};
 use pallas_wire::erasure::{ErasureMarker, ErasureReason};
-use pallas_wire::write::{AdmittedWrite, Write};
+use pallas_wire::write::{AdmittedWrite, Change, Write};
 use rand::SeedableRng;
 use rand::distr::{Alphanumeric, SampleString};
 
@@ -35,8 +35,13 @@ fn set_free_bytes(cluster: &mut Cluster, devices: &[usize], free_bytes: u64) {
 /// Returns once `server` stores no value of `keys`.
 #[track_caller]
 pub(super) fn erase_records(cluster: &mut Cluster, server: usize, keys: &[RecordKey]) {
+    log_marker(cluster, server, keys, ErasureMarker::create_changes("marker".into(), ErasureReason::Record, keys));
+}
+
+/// As [`erase_records`], with the `changes` of the marker's write.
+#[track_caller]
+pub(super) fn log_marker(cluster: &mut Cluster, server: usize, keys: &[RecordKey], changes: Vec<Change>) {
     let id = WriteId { producer: ProducerId([255; 12]), sequence: 1 };
-    let changes = ErasureMarker::create_changes("marker".into(), ErasureReason::Record, keys);
     let admitted = AdmittedWrite::new(Write { id, previous_producer_write: None, time_ms: 0, changes }, "ana".into());
     let machine = &mut cluster.servers[server].machine;
     machine.log_erasure(machine.get_restored_epoch().unwrap(), vec![admitted]);

@@ -8,13 +8,14 @@ use pallas_device_core::storage::{Storage, Table};
 use pallas_wire::client_message::{ClientRequest, ReadRequest};
 use pallas_wire::collection::ERASURE_COLLECTION;
 use pallas_wire::compatibility::Release;
+use pallas_wire::erasure::{ErasureMarker, ErasureReason};
 use pallas_wire::query::{ChangeFilter, Query};
 use pallas_wire::write::Write;
 use rand::SeedableRng;
 
 use super::cluster::{Cluster, create_site};
 use super::device_node::DeviceNode;
-use super::erasure::erase_records;
+use super::erasure::{erase_records, log_marker};
 use super::identity::revoke_key;
 use crate::ServerState::Serving;
 use crate::archive::is_generated_by_salvage;
@@ -143,7 +144,6 @@ fn a_backlog_of_release_0_2_that_a_succession_interrupts_still_precedes_the_mark
 }
 
 #[test]
-#[should_panic(expected = "the erased record has returned")]
 fn a_backlog_of_release_0_2_still_precedes_the_marker_under_a_new_credential() {
     let (mut cluster, key, spare) = create_spare_after_erasure(true);
     cluster.disconnect_devices(&[0]);
@@ -154,6 +154,25 @@ fn a_backlog_of_release_0_2_still_precedes_the_marker_under_a_new_credential() {
     let write = offer_dated_put(&mut cluster, &key, -1, None);
 
     assert!(!has_taken_effect(&mut cluster, &write), "the erased record has returned");
+}
+
+#[test]
+fn the_clock_decides_whether_a_backlog_of_release_0_2_precedes_a_marker_of_an_earlier_release() {
+    for (time_ms, read_version, is_effective) in [(-1, None, false), (1, Some(WritePosition(1)), true)] {
+        let mut cluster = Cluster::start_site(12);
+        cluster.devices[0].peer.release = Release::V0_2;
+        let keys = [cluster.save_write(1).changes.remove(0).key];
+        let mut changes = ErasureMarker::create_changes("marker".into(), ErasureReason::Record, &keys);
+        let marker = ErasureMarker::parse(&changes[1].key, changes[1].operation, &changes[1].value).unwrap();
+        changes[1].value = ErasureMarker { logs_backlogs: false, ..marker }.encode().into();
+        log_marker(&mut cluster, 0, &keys, changes);
+        reconnect_device(&mut cluster);
+
+        let [first, later] = [(); 2].map(|()| offer_dated_put(&mut cluster, &keys[0], time_ms, read_version));
+
+        assert_eq!(has_taken_effect(&mut cluster, &first), is_effective);
+        assert!(has_taken_effect(&mut cluster, &later), "a write after the backlog has lost its value");
+    }
 }
 
 #[test]

@@ -1,6 +1,4 @@
-"""Expected: a spare of 0.3.0 lists none of the records that a server of 0.4 has logged about backlogs.
-Actual: it lists `_salvage_origins` among its changes.
-"""
+"""Expected: a spare of 0.3.0 lists none of the records that a server of 0.4 has logged about backlogs."""
 
 import os
 
