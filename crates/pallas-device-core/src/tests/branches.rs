@@ -200,15 +200,19 @@ fn a_confirmed_read_waits_for_a_saved_write_that_the_outbox_must_offer_again() {
     }
 }
 
-/// Returns a device whose full site has its write to "logged", but not its earlier one to "waiting".
+/// Returns a device whose full site has its write to "logged", but not its earlier one, which puts "waiting" and patches
+/// "edited".
 fn create_device_with_gap() -> Fixture {
     let mut fixture = Fixture::create_online();
-    for id in ["waiting", "logged"] {
-        fixture.submit_write(id, Put, json!({"ward": 1}));
-    }
+    fixture.server.save_change(create_change("edited", Put, json!({})));
+    let changes =
+        [("waiting", Put), ("edited", Patch)].map(|(id, operation)| create_change(id, operation, json!({"ward": 1})));
+    fixture.submit_changes(changes.into()).unwrap();
+    fixture.submit_write("logged", Put, json!({"ward": 1}));
     let page = fixture.client.list_writes(&fixture.storage, WriteFilter::Pending, None, 2).unwrap();
     fixture.exchange_messages();
     fixture.server = Server::default();
+    fixture.server.save_change(create_change("edited", Put, json!({})));
     fixture.server.save_write(page.items[1].write.clone(), "own");
     fixture.client.replace_session(&mut fixture.storage, Some(Epoch { generation: 1, number: 1 })).unwrap();
     fixture.notice.space = Some(SiteSpace { is_full: true, ..SiteSpace::default() });
@@ -216,8 +220,12 @@ fn create_device_with_gap() -> Fixture {
     fixture
 }
 
-fn read_without_admission(fixture: &mut Fixture, id: &str) -> Option<Result<Value, ClientError>> {
-    let read_id = fixture.start_read(Query::Get { key: create_key(id) }, Consistency::Confirmed);
+fn read_without_admission(
+    fixture: &mut Fixture,
+    id: &str,
+    consistency: Consistency,
+) -> Option<Result<Value, ClientError>> {
+    let read_id = fixture.start_read(Query::Get { key: create_key(id) }, consistency);
     for request in fixture.take_requests() {
         if matches!(request, ClientRequest::Inquire(_) | ClientRequest::Read(_)) {
             let reply = fixture.server.create_reply(request).unwrap();
@@ -231,20 +239,26 @@ fn read_without_admission(fixture: &mut Fixture, id: &str) -> Option<Result<Valu
 fn a_read_is_refused_at_once_while_an_earlier_own_write_waits_for_space() {
     let mut fixture = create_device_with_gap();
 
-    assert_eq!(read_without_admission(&mut fixture, "other"), Some(Ok(Value::Null)));
-    assert_eq!(read_without_admission(&mut fixture, "waiting"), Some(RESTORING));
-    assert_eq!(read_without_admission(&mut fixture, "logged"), Some(Ok(json!({"ward": 1}))));
+    assert_eq!(read_without_admission(&mut fixture, "other", Consistency::Confirmed), Some(Ok(Value::Null)));
+    assert_eq!(read_without_admission(&mut fixture, "waiting", Consistency::Confirmed), Some(RESTORING));
+    assert_eq!(read_without_admission(&mut fixture, "logged", Consistency::Confirmed), Some(Ok(json!({"ward": 1}))));
 
     fixture.notice.space = None;
     connect_to_new_branch(&mut fixture);
     assert_eq!(read_record(&mut fixture, "waiting"), Ok(json!({"ward": 1})));
 }
 
-/// Known issue: no overlay can add a write before one that the log has.
+#[test]
+fn the_device_answers_an_available_read_of_a_record_whose_put_waits_for_space() {
+    let result = read_without_admission(&mut create_device_with_gap(), "waiting", Consistency::Available);
+    assert_eq!(result, Some(Ok(json!({"ward": 1}))));
+}
+
+/// Known issue: no overlay can add an edit before a write that the log has.
 #[test]
 #[should_panic(expected = "the full site does not serve the read")]
 fn a_full_site_serves_a_read_of_a_record_whose_write_waits_for_space() {
-    let result = read_without_admission(&mut create_device_with_gap(), "waiting");
+    let result = read_without_admission(&mut create_device_with_gap(), "edited", Consistency::Available);
     assert_eq!(result, Some(Ok(json!({"ward": 1}))), "the full site does not serve the read");
 }
 
