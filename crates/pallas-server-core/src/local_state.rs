@@ -1,13 +1,13 @@
 //! What the stored values of a disk or seed directory can add to a log that a forced recovery has left incomplete (rule C4).
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use pallas_codec::entry::WritePosition;
 use pallas_wire::ids::LogPoint;
-use pallas_wire::register::RegisterValue;
 use pallas_wire::register::branch::Branch;
+use pallas_wire::register::{RegisterValue, Version};
 
 use crate::local_copy::LocalManifest;
 
@@ -60,13 +60,11 @@ impl LocalState {
 /// Describes those of `states` that precede the base of an order, and have positions that the order gave up. A merge or a
 /// seal has since put those positions into other stripes. `states` is sorted from newest to oldest.
 pub(crate) fn select_ancestors(current: &RegisterValue, states: &[LocalState]) -> Vec<Branch> {
-    let bases = current.branches.iter().filter(|base| base.lost_stripes.as_ref().is_some_and(|lost| !lost.is_empty()));
-    let mut uncovered = Vec::from_iter(bases.clone().flat_map(|base| base.missing_ranges.clone()));
+    let bases = current.branches.iter().filter(|base| base.has_lost_stripes());
+    let mut uncovered = Vec::from_iter(bases.flat_map(|base| base.missing_ranges.clone()));
     let (mut ancestors, mut used_stripes) = (Vec::new(), BTreeSet::new());
     for state @ LocalState { value, end, .. } in states.iter().filter(|state| state.is_other_branch_of(current)) {
-        let version = value.version();
-        let is_continued = current.branches.iter().any(|base| base.is_base() && base.succeeds(version));
-        let Some(base) = bases.clone().rfind(|base| is_continued && base.version > version) else { continue };
+        let Some(base) = find_later_base(current, value.version()) else { continue };
         let (mut missing_ranges, mut start) = (Vec::new(), WritePosition(1));
         for segment in state.manifest.iter().flat_map(|manifest| &manifest.segments) {
             let positions = start..=segment.last_position;
@@ -86,14 +84,42 @@ pub(crate) fn select_ancestors(current: &RegisterValue, states: &[LocalState]) -
             uncovered = subtract_range(&uncovered, &tail);
         }
         if !missing_ranges.is_empty() || !extents.is_empty() {
-            let ancestor = Branch::from_base(value, &Default::default());
-            let (archive, fork_position) = (value.archive.clone(), base.fork_position);
-            ancestors.push(Branch { archive, fork_position, extents, missing_ranges, ..ancestor });
+            ancestors.push(Branch { extents, ..create_ancestor(value, base, missing_ranges) });
         }
     }
     ancestors.truncate(MAX_ANCESTOR_COUNT);
     ancestors.retain(|ancestor| current.branches.iter().all(|recorded| recorded.version != ancestor.version));
     ancestors
+}
+
+/// As [`select_ancestors`], for the `values` that devices have retained. Their manifests are unread, so each is a source
+/// for all the lost positions that it has sealed.
+pub(crate) fn select_retained_ancestors<'a>(
+    current: &RegisterValue,
+    values: impl Iterator<Item = &'a Arc<RegisterValue>>,
+) -> Vec<Branch> {
+    let mut ancestors = BTreeMap::new();
+    for value in values.filter(|value| value.membership.genesis == current.membership.genesis) {
+        let Some(base) = find_later_base(current, value.version()) else { continue };
+        let shared_position = current.find_shared_position(value.version().epoch.branch());
+        let missing_ranges = current.list_lost_ranges(value.archive.sealed.write.min(shared_position));
+        if !missing_ranges.is_empty() && current.branches.iter().all(|recorded| recorded.version != value.version()) {
+            ancestors.insert(value.version(), create_ancestor(value, base, missing_ranges));
+        }
+    }
+    let unfinished = current.branches.iter().filter(|state| state.is_base() && !state.missing_ranges.is_empty());
+    ancestors.into_values().rev().take(MAX_ANCESTOR_COUNT.saturating_sub(unfinished.count())).collect()
+}
+
+/// Returns the last base with lost stripes that continues the value with `version`.
+fn find_later_base(current: &RegisterValue, version: Version) -> Option<&Branch> {
+    let is_continued = current.branches.iter().any(|base| base.is_base() && base.succeeds(version));
+    current.branches.iter().rfind(|base| is_continued && base.has_lost_stripes() && base.version > version)
+}
+
+fn create_ancestor(value: &RegisterValue, base: &Branch, missing_ranges: Vec<Positions>) -> Branch {
+    let (archive, fork_position) = (value.archive.clone(), base.fork_position);
+    Branch { archive, fork_position, missing_ranges, ..Branch::from_base(value, &Default::default()) }
 }
 
 fn intersect_ranges(ranges: &[Positions], other: &Positions) -> Vec<Positions> {
@@ -113,7 +139,7 @@ mod tests {
     use pallas_wire::compatibility::FormatLevel;
     use pallas_wire::ids::Epoch;
     use pallas_wire::register::branch::LostStripes;
-    use pallas_wire::register::{EpochStart, Membership, Version};
+    use pallas_wire::register::{EpochStart, Membership};
 
     use super::*;
     use crate::archive::SegmentListing;

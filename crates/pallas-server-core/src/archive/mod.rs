@@ -48,7 +48,7 @@ pub use self::config::ArchiveConfig;
 use self::context::{Context, SharedState, UnsealedTail};
 pub(crate) use self::coverage::{Shortfall, select_needed_holders};
 pub use self::effect::*;
-use self::maintenance::Maintenance;
+use self::maintenance::{Maintenance, is_mobile, iter_pages_without_mobile_copy};
 pub use self::manifest::{Manifest, Segment};
 pub use self::prefetch::Prefetcher;
 pub(crate) use self::progress::ProgressMeter;
@@ -227,15 +227,17 @@ impl Archive {
     /// value may then be the last that leads to the history after the loss of those devices (rule D3).
     pub(crate) fn must_keep_value(&self, presence: &Presence, member: Member) -> bool {
         let holder = presence.get_holder_id(member);
-        let is_mobile = |holder| {
-            presence.get_device(holder).is_some_and(|device| device.is_online() && !presence.is_stable(device))
+        let is_online_and_mobile = |holder| presence.is_online(holder) && is_mobile(presence, holder);
+        let manifest = match &self.phase {
+            Phase::Serving(maintenance) if !maintenance.is_awaiting_repair(self.state.space, holder) => None,
+            Phase::Serving(maintenance) => Some(maintenance.get_newest_manifest()),
+            _ => self.manifest(),
         };
-        is_mobile(holder)
-            && !matches!(&self.phase, Phase::Serving(maintenance) if !maintenance.is_awaiting_repair(self.state.space, holder))
-            && self.manifest().is_some_and(|manifest| {
-                let hashes =
-                    manifest.root.into_iter().chain(manifest.segments.iter().filter_map(|segment| segment.page));
-                hashes.filter_map(|hash| manifest.get_stripe(hash)).any(|page| page.compute_margin(is_mobile) < 0)
+        is_online_and_mobile(holder)
+            && manifest.is_some_and(|manifest| {
+                let root = manifest.root.and_then(|hash| manifest.get_stripe(hash));
+                root.is_some_and(|root| root.compute_margin(is_online_and_mobile) < 0)
+                    || iter_pages_without_mobile_copy(presence, manifest).next().is_some()
             })
     }
 

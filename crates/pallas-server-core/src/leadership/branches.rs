@@ -11,7 +11,7 @@ use pallas_wire::register::branch::SalvageCounts;
 use pallas_wire::register::{Membership, RegisterValue, Version};
 use pallas_wire::simulation::Mutation;
 
-use super::proposer::Change;
+use super::proposer::{Change, list_retained_ancestors};
 use super::{Leadership, Phase};
 use crate::Effect;
 use crate::context::Context;
@@ -34,6 +34,12 @@ impl Leadership {
     /// Returns whether the device on `connection` has yet to send its value or its membership of another branch, and asks
     /// for each once. A device that is neither voter nor witness may be the only one that knows of a revocation.
     pub(super) fn await_branch_value(&mut self, context: &mut Context, connection: ConnectionId) -> bool {
+        // The manifest of the device's newest value may be lost.
+        if let Some(retained) = context.sessions.get(&connection).and_then(|session| session.retained_value.clone())
+            && retained.membership.genesis == self.certificate.membership.genesis
+        {
+            self.record_branch(context, retained);
+        }
         let membership = &self.certificate.membership;
         let report = context.sessions.get(&connection).and_then(|session| session.report.as_ref());
         let report = report.filter(|report| report.genesis == Some(membership.genesis));
@@ -141,6 +147,7 @@ impl Leadership {
     pub(super) fn has_branch_changes(&mut self, context: &mut Context) -> bool {
         !self.proposer.unproposed_branches.is_empty()
             || !self.proposer.unproposed_ancestors.is_empty()
+            || !list_retained_ancestors(context, self.value()).is_empty()
             || !self.list_finished_sources(context).is_empty()
     }
 

@@ -14,6 +14,7 @@ use pallas_wire::register::{RegisterValue, Version};
 use pallas_wire::time::Instant;
 
 use crate::context::Context;
+use crate::local_state::select_retained_ancestors;
 use crate::membership::roster::Roster;
 
 /// How many devices outside the voter set get a copy of each value.
@@ -77,6 +78,14 @@ pub struct Proposer {
     adopted_version: Version,
 }
 
+/// Describes the retained values of the connected devices that `current` should record as ancestors (rule C4).
+pub(super) fn list_retained_ancestors(context: &Context, current: &RegisterValue) -> Vec<Branch> {
+    if current.branches.iter().all(|state| state.missing_ranges.is_empty()) {
+        return Vec::new();
+    }
+    select_retained_ancestors(current, context.sessions.values().filter_map(|session| session.retained_value.as_ref()))
+}
+
 impl Proposer {
     pub fn new(adopted_value: Arc<RegisterValue>) -> Self {
         Self {
@@ -134,6 +143,7 @@ impl Proposer {
         value.membership.version = Version { epoch: roster.epoch(), counter: self.proposal_count };
         std::mem::take(&mut self.unproposed_branches).values().for_each(|other| value.add_branch(other));
         self.unproposed_ancestors.drain(..).for_each(|ancestor| value.add_ancestor(ancestor));
+        list_retained_ancestors(context, &value).into_iter().for_each(|ancestor| value.add_ancestor(ancestor));
         let mut recipients: BTreeSet<Member> = value
             .membership
             .iter_voters()

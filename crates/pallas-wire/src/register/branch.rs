@@ -72,6 +72,11 @@ impl Branch {
         self.lost_stripes.is_some()
     }
 
+    /// Returns whether a recovery order adopted this state without some of its stripes.
+    pub fn has_lost_stripes(&self) -> bool {
+        self.lost_stripes.as_ref().is_some_and(|lost| !lost.is_empty())
+    }
+
     /// Returns whether this state had committed or abandoned the placement with `stamp`. A fragment of that placement
     /// then has no write that the state lacks.
     pub fn covers_stamp(&self, stamp: Stamp) -> bool {
@@ -129,10 +134,9 @@ impl RegisterValue {
     }
 
     /// Lists the unsalvaged positions up to `last` of the stripes that orders gave up, in order and without overlaps.
-    fn list_lost_ranges(&self, last: WritePosition) -> Vec<RangeInclusive<WritePosition>> {
-        let has_losses = |base: &&Branch| base.lost_stripes.as_ref().is_some_and(|lost| !lost.is_empty());
+    pub fn list_lost_ranges(&self, last: WritePosition) -> Vec<RangeInclusive<WritePosition>> {
         let mut bounds = Vec::new();
-        for base in self.branches.iter().filter(has_losses) {
+        for base in self.branches.iter().filter(|base| base.has_lost_stripes()) {
             let last = last.min(base.fork_position);
             bounds.extend(base.missing_ranges.iter().map(|range| (*range.start(), last.min(*range.end()))));
         }
@@ -157,6 +161,13 @@ impl RegisterValue {
     pub fn finish_branch(&mut self, version: Version, counts: SalvageCounts) {
         for branch in self.branches.iter_mut().filter(|branch| branch.version == version) {
             (branch.missing_ranges, branch.archive.manifest, branch.counts) = (Vec::new(), None, counts);
+        }
+        // An ancestor only replaces lost stripes, and its own may be gone.
+        if self.branches.iter().all(|base| !base.has_lost_stripes() || base.missing_ranges.is_empty()) {
+            for ancestor in self.branches.iter_mut().filter(|state| state.is_base() && !state.missing_ranges.is_empty())
+            {
+                (ancestor.missing_ranges, ancestor.archive.manifest) = (Vec::new(), None);
+            }
         }
         self.remove_superseded_branches();
     }

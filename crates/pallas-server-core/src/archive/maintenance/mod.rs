@@ -13,6 +13,7 @@ mod import;
 mod jobs;
 mod local_files;
 mod merging;
+mod page_repair;
 mod presence_loader;
 mod publisher;
 mod readiness_monitor;
@@ -42,6 +43,7 @@ use self::import::Importer;
 use self::jobs::{BuildOutcome, Job, Jobs, Purpose};
 use self::local_files::LocalFiles;
 use self::merging::Merger;
+pub(super) use self::page_repair::{is_mobile, iter_pages_without_mobile_copy};
 use self::presence_loader::PresenceLoader;
 use self::publisher::{Commit, Publisher};
 use self::readiness_monitor::ReadinessMonitor;
@@ -91,6 +93,8 @@ pub(super) struct Maintenance {
     next_scan_at: Instant,
     /// Whether devices that lack the manifest have connected while the outboxes drain.
     is_manifest_repair_due: bool,
+    /// The job whose edits are published together with the next seal.
+    page_repair_job: Option<JobId>,
     /// Whether the online devices may lack fragments that spreading would give them.
     is_spreading: bool,
 }
@@ -128,6 +132,7 @@ impl Maintenance {
             drills: DrillRunner::new(context),
             next_scan_at: context.now,
             is_manifest_repair_due: false,
+            page_repair_job: None,
             is_spreading: false,
         }
     }
@@ -422,6 +427,11 @@ impl Maintenance {
         self.publisher.take_proposal(context, &self.jobs, self.epoch)
     }
 
+    /// Returns the manifest of the outstanding proposal, or else the committed one.
+    pub fn get_newest_manifest(&self) -> &Manifest {
+        self.publisher.get_proposed_manifest().unwrap_or(&self.manifest)
+    }
+
     pub fn on_committed(&mut self, context: &mut Context) {
         let Some(Commit { root, manifest, jobs }) = self.publisher.take_commit() else { return };
         if root.sealed != self.root.sealed {
@@ -525,6 +535,15 @@ impl Maintenance {
         }
         if !self.drills.is_running() {
             self.auditor.start_due_audits(context, &self.manifest, &self.arrivals);
+        }
+        if !self.publisher.is_seal_next() {
+            self.page_repair_job = None;
+        } else if self.page_repair_job.is_none() {
+            let is_local = create_local_filter(&self.local_files, &self.deferred);
+            self.page_repair_job = page_repair::start_page_repair(context, &mut self.jobs, &self.manifest, is_local);
+        }
+        if self.page_repair_job.is_some_and(|job| self.jobs.is_running(job)) {
+            return;
         }
         self.publisher.start_publication(context, &mut self.jobs, &mut self.garbage, &self.manifest, self.root.sealed);
     }

@@ -77,6 +77,16 @@ impl Publisher {
         edits.any(|queued| !matches!(queued.edit, Edit::Append { .. } | Edit::Relocate { .. }))
     }
 
+    /// Returns whether no publication is running, and the next one extends the sealed history.
+    pub fn is_seal_next(&self) -> bool {
+        self.current.is_none() && self.queued.iter().flatten().any(|queued| matches!(queued.edit, Edit::Append { .. }))
+    }
+
+    pub fn get_proposed_manifest(&self) -> Option<&Manifest> {
+        let publication = self.current.as_ref()?;
+        matches!(publication.step, Step::Proposed { .. }).then_some(&publication.manifest)
+    }
+
     pub fn request_publication(&mut self) {
         self.queued.get_or_insert_default();
     }

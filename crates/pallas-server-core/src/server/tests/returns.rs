@@ -3,6 +3,8 @@
 use std::time::Duration;
 
 use pallas_device_core::storage::{Storage, Table};
+use pallas_wire::acceptor_message::AcceptorRequest;
+use pallas_wire::message::{ServerBody, ServerMessage};
 
 use super::cluster::{Cluster, create_fleet_key};
 use super::device_node::DeviceNode;
@@ -210,21 +212,26 @@ fn seal_saved_writes(cluster: &mut Cluster) {
     cluster.wait_until_sealed(0);
 }
 
+/// Returns a site whose 8 tablets have sealed a second write, and its 9 absent phones, which hold the first.
+fn create_site_with_absent_phones() -> (Cluster, Vec<usize>) {
+    let mut cluster = Cluster::start_site(8);
+    let phones = Vec::from_iter(8..17);
+    cluster.devices.extend((8..17).map(DeviceNode::new));
+    cluster.connect_devices(0, &phones);
+    cluster.run_for_seconds(10);
+    for _ in 0..2 {
+        cluster.save_write(0);
+        seal_saved_writes(&mut cluster);
+        cluster.disconnect_devices(&phones);
+        cluster.run_for_seconds(125);
+    }
+    (cluster, phones)
+}
+
 #[test]
-#[should_panic(expected = "open bug")]
 fn the_returned_devices_know_of_a_seal_that_they_hold_before_the_first_repair() {
     for seal_delay_ms in [60, 100, 200, 400] {
-        let mut cluster = Cluster::start_site(8);
-        let phones = Vec::from_iter(8..17);
-        cluster.devices.extend((8..17).map(DeviceNode::new));
-        cluster.connect_devices(0, &phones);
-        cluster.run_for_seconds(10);
-        for _ in 0..2 {
-            cluster.save_write(0);
-            seal_saved_writes(&mut cluster);
-            cluster.disconnect_devices(&phones);
-            cluster.run_for_seconds(125);
-        }
+        let (mut cluster, phones) = create_site_with_absent_phones();
         cluster.save_write(0);
         cluster.connect_devices(0, &phones);
         cluster.run_for(Duration::from_millis(seal_delay_ms));
@@ -238,7 +245,108 @@ fn the_returned_devices_know_of_a_seal_that_they_hold_before_the_first_repair() 
         let is_phone = |holder| phones.iter().any(|&phone| holder == cluster.devices[phone].acceptor.member().into());
         let request = cluster.servers[spare].machine.create_recovery_request().unwrap();
         if archive.manifest.as_ref().unwrap().compute_margin(is_phone) >= 0 {
-            assert_eq!(request.sealed_position, archive.sealed.write, "open bug: no value leads to the phones' seal");
+            assert_eq!(request.sealed_position, archive.sealed.write, "no value leads to the phones' seal");
         }
     }
+}
+
+/// Signs the requests of the blocked `spare` until it serves, and returns how many that took.
+fn sign_orders_until_serving(cluster: &mut Cluster, spare: usize) -> usize {
+    let serving_round = (0..4).find(|_| {
+        cluster.run_for_seconds(40);
+        let server = &mut cluster.servers[spare].machine;
+        let Ok(request) = server.create_recovery_request() else { return server.get_state() == Serving };
+        server.force_recovery(request.sign(&create_fleet_key())).unwrap();
+        false
+    });
+    serving_round.expect("the spare does not serve")
+}
+
+#[test]
+fn a_flood_after_the_first_seal_of_a_shift_leaves_both_seals_of_its_phones() {
+    // The longer delays put the seal into the first repair.
+    for seal_delay_ms in (60..1_000).step_by(60) {
+        let (mut cluster, phones) = create_site_with_absent_phones();
+        let expected = [cluster.get_log(0)[0], cluster.save_write(0).id];
+        cluster.connect_devices(0, &phones);
+        cluster.run_for(Duration::from_millis(seal_delay_ms));
+        seal_saved_writes(&mut cluster);
+        cluster.isolate_server(0);
+
+        let spare = cluster.start_spare(&phones);
+        sign_orders_until_serving(&mut cluster, spare);
+
+        assert!(expected.iter().all(|write| cluster.get_log(spare).contains(write)), "seal_delay_ms: {seal_delay_ms}");
+    }
+}
+
+/// Has `devices` accept the value of server 0 and retain their own, as if a commit had needed their votes.
+fn accept_and_retain(cluster: &mut Cluster, devices: &[usize]) {
+    let value = std::sync::Arc::new(cluster.get_value(0).clone());
+    for &device in devices {
+        let server = cluster.devices[device].acceptor.certified_server().unwrap();
+        let body = ServerBody::Acceptor(AcceptorRequest::AcceptAndRetain(value.clone()));
+        let message = ServerMessage::Fenced { epoch: server.epoch, body };
+        cluster.devices[device].handle_message(cluster.now, server.connection, message);
+    }
+}
+
+#[test]
+fn a_retained_value_supplies_the_writes_of_a_page_that_an_order_gave_up() {
+    let (mut cluster, phones) = create_site_with_absent_phones();
+    let evening_write = cluster.get_log(0)[0];
+    // Repair gives new tablets fragments of the first segment, which replaces its page.
+    let get_first_page = |cluster: &Cluster| {
+        cluster.servers[0].machine.context.archive.manifest().unwrap().iter_pages().next().unwrap().hash()
+    };
+    let evening_page = get_first_page(&cluster);
+    for tablet in 0..8 {
+        if get_first_page(&cluster) == evening_page {
+            cluster.restart_device(tablet, Default::default());
+            cluster.connect_devices(0, &[tablet]);
+            cluster.run_for_seconds(125);
+        }
+    }
+    let night_page = get_first_page(&cluster);
+    assert_ne!(night_page, evening_page);
+    cluster.connect_devices(0, &phones);
+    cluster.run_for(Duration::from_millis(60));
+    accept_and_retain(&mut cluster, &phones);
+    cluster.isolate_server(0);
+    for device in &mut cluster.devices {
+        device.storage.entries.retain(|(_, key), _| !key.starts_with(&night_page.0));
+    }
+
+    let spare = cluster.start_spare(&cluster.list_devices_except(&[0, 1, 2, 3]));
+    assert!(sign_orders_until_serving(&mut cluster, spare) > 0);
+
+    assert!(cluster.get_value(spare).loss_reports.iter().any(|report| !report.incomplete_ranges.is_empty()));
+    assert!(cluster.get_log(spare).contains(&evening_write));
+}
+
+#[test]
+fn a_retained_value_is_salvaged_if_its_device_returns_after_the_order() {
+    let (mut cluster, phones) = create_site_with_absent_phones();
+    let late_phones = Vec::from_iter(17..26);
+    cluster.devices.extend((17..26).map(DeviceNode::new));
+    cluster.connect_devices(0, &late_phones);
+    cluster.run_for_seconds(10);
+    let [late_write, _] = [(); 2].map(|()| {
+        let write = cluster.save_write(0);
+        seal_saved_writes(&mut cluster);
+        cluster.disconnect_devices(&late_phones);
+        cluster.run_for_seconds(125);
+        write
+    });
+    cluster.connect_devices(0, &late_phones);
+    cluster.run_for(Duration::from_millis(60));
+    accept_and_retain(&mut cluster, &late_phones);
+    cluster.isolate_server(0);
+    let spare = cluster.start_spare(&phones);
+    sign_orders_until_serving(&mut cluster, spare);
+
+    cluster.connect_devices(spare, &late_phones);
+    cluster.run_for_seconds(60);
+
+    assert!(cluster.get_log(spare).contains(&late_write.id));
 }

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use pallas_codec::cipher::DataKey;
-use pallas_codec::entry::LogEntry;
+use pallas_codec::entry::{LogEntry, WritePosition};
 use pallas_codec::signing::SigningKey;
 use pallas_wire::execution::answer_from_log;
 use pallas_wire::identity::{Peer, Role};
@@ -43,6 +43,13 @@ fn create_workspace() -> MemoryWorkspace<LogEntry> {
     let mut workspace = MemoryWorkspace::<LogEntry>::new(MemoryFiles::default(), ENTRIES_PER_STRIPE);
     workspace.run_query = |log, query| Ok(answer_from_log(log, &query, &[], &Default::default()).result.unwrap());
     workspace
+}
+
+/// Repeats the next entry at each position that an order gave up, because `run_store_effect` indexes `log` by position.
+fn fill_log_gaps(log: &mut Vec<LogEntry>) {
+    while let Some(index) = (0..log.len()).find(|&index| log[index].position.0 > index as u64 + 1) {
+        log.insert(index, LogEntry { position: WritePosition(index as u64 + 1), ..log[index].clone() });
+    }
 }
 
 impl ServerNode {
@@ -97,6 +104,7 @@ impl ServerNode {
             Effect::StoreValue(_) => None,
             Effect::LoadBatches => Some(Event::BatchesLoaded(self.disk.batches.clone())),
             Effect::Store { epoch, effect } => {
+                fill_log_gaps(&mut self.workspace.log);
                 Some(Event::Store { epoch, event: run_store_effect(&mut self.workspace.log, effect).unwrap() })
             }
             Effect::Archive(ArchiveEffect::Run { job, workspace: Workspace::Salvage, work }) => {
