@@ -42,7 +42,17 @@ impl Archive {
 
     /// Returns the data stripes and pages of the sealed history that the online devices cannot complete.
     pub fn list_blocked_stripes(&self, presence: &Presence) -> LostStripes {
-        let (blocked, mut lost) = (self.list_blocked_hashes(presence), LostStripes::default());
+        self.locate_stripes(&self.list_blocked_hashes(presence))
+    }
+
+    /// As [`Self::list_blocked_stripes`], for the deferred attachments of a serving server.
+    pub fn list_blocked_attachments(&self, presence: &Presence) -> LostStripes {
+        let Phase::Serving(maintenance) = &self.phase else { return LostStripes::default() };
+        self.locate_stripes(&maintenance.list_blocked_attachments(presence))
+    }
+
+    fn locate_stripes(&self, blocked: &BTreeSet<Hash>) -> LostStripes {
+        let mut lost = LostStripes::default();
         for segment in self.manifest().into_iter().flat_map(|manifest| &manifest.segments) {
             let mut hashes = segment.iter_hashes().filter(|hash| blocked.contains(hash)).peekable();
             lost.segment_ranges.extend(hashes.peek().map(|_| segment.positions.clone()));

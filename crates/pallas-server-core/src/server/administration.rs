@@ -46,6 +46,8 @@ pub enum AdministrationError {
          request again"
     )]
     UsedBranch,
+    #[error("this server is serving, and the order is not for the attachments that it lacks now; request a new one")]
+    OtherLosses,
 }
 
 /// A command only changes state. Its effects follow with the next event, at the latest with the next timer.
@@ -67,9 +69,10 @@ impl Server {
         Ok(level)
     }
 
-    /// Returns a request to give up every voter and tail holder that is not connected, and every blocked stripe.
+    /// Returns a request to give up every voter and tail holder that is not connected, and every blocked stripe. A
+    /// serving server gives up only deferred attachments.
     pub fn create_recovery_request(&self) -> Result<RecoveryRequest, AdministrationError> {
-        self.check_blocked()?;
+        let lost_attachments = self.check_blocked()?;
         let seed_value = self.discovery.find_later_seed_value().map(|local| local.value.as_ref());
         let value = seed_value.filter(|_| self.leadership.is_none()).or(self.get_newest_value());
         let value = value.ok_or(AdministrationError::NoValue)?;
@@ -104,10 +107,11 @@ impl Server {
             generation: highest_epoch.generation.saturating_add(1),
             excluded: voters
                 .chain(tail_holders)
+                .filter(|_| lost_attachments.is_none())
                 .filter(|(member, _)| !connected.contains(member) || newer_members.contains(member))
                 .map(|(member, name)| (*member, name.clone()))
                 .collect(),
-            lost_stripes: if is_rollback { LostStripes::default() } else { lost_stripes },
+            lost_stripes: if is_rollback { LostStripes::default() } else { lost_attachments.unwrap_or(lost_stripes) },
             sealed_position: if is_rollback {
                 self.find_rollback_position(value, base)
             } else {
@@ -154,8 +158,16 @@ impl Server {
         if !order.is_signed_by(&self.context.config.site.fleet_key) {
             return Err(AdministrationError::InvalidOrderSignature);
         }
-        self.check_blocked()?;
         let request = &order.request;
+        if let Some(lost_attachments) = self.check_blocked()? {
+            // An order that excludes members could cut saved writes, and a stripe that it omits would block the restore.
+            if request.is_rollback
+                || !request.excluded.is_empty()
+                || !lost_attachments.hashes.is_subset(&request.lost_stripes.hashes)
+            {
+                return Err(AdministrationError::OtherLosses);
+            }
+        }
         if request.candidate != self.context.candidate
             || Some(request.genesis) != self.discovery.genesis()
             || request.generation <= self.discovery.epochs.highest.generation
@@ -210,7 +222,12 @@ impl Server {
         self.context.sessions.values().filter_map(|session| self.discovery.get_member(session)).collect()
     }
 
-    fn check_blocked(&self) -> Result<(), AdministrationError> {
-        if self.get_state() == crate::ServerState::Serving { Err(AdministrationError::NotBlocked) } else { Ok(()) }
+    /// Returns the blocked attachments if the server is serving, and fails if it has none.
+    fn check_blocked(&self) -> Result<Option<LostStripes>, AdministrationError> {
+        if self.get_state() != crate::ServerState::Serving {
+            return Ok(None);
+        }
+        let lost = self.context.archive.list_blocked_attachments(&self.context.presence);
+        if lost.hashes.is_empty() { Err(AdministrationError::NotBlocked) } else { Ok(Some(lost)) }
     }
 }

@@ -106,6 +106,12 @@ impl DeferredRestore {
         self.puller.send_requests(context);
     }
 
+    /// Lists the stripes that the online devices cannot complete, once no other is being pulled.
+    pub fn list_blocked_hashes(&self, presence: &Presence) -> BTreeSet<Hash> {
+        let blocked = BTreeSet::from_iter(self.puller.list_shortfalls(presence).into_keys());
+        if self.pending.keys().all(|hash| blocked.contains(hash)) { blocked } else { BTreeSet::new() }
+    }
+
     pub fn get_status(&self, presence: &Presence) -> DeferredStatus {
         let shortfalls: Vec<_> = self.puller.list_shortfalls(presence).into_values().collect();
         DeferredStatus {

@@ -198,6 +198,10 @@ impl Maintenance {
         self.deferred.is_some()
     }
 
+    pub fn list_blocked_attachments(&self, presence: &Presence) -> std::collections::BTreeSet<Hash> {
+        self.deferred.as_ref().map(|deferred| deferred.list_blocked_hashes(presence)).unwrap_or_default()
+    }
+
     /// Fetches a stripe that is deferred, or whose local copy is damaged.
     pub fn on_stripe_needed(&mut self, context: &mut Context, hash: Hash) {
         match self.deferred.as_mut().filter(|deferred| deferred.is_pending(hash)) {
