@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use pallas_codec::entry::WritePosition;
 use pallas_codec::hash::Hash;
-use pallas_wire::ids::BatchPosition;
+use pallas_wire::ids::{BatchPosition, BranchId};
 use pallas_wire::register::{RegisterValue, Version};
 use serde::{Deserialize, Serialize};
 
@@ -71,6 +71,11 @@ impl ValueSummary {
         (self.genesis, self.version.epoch.branch()) == (other.genesis, other.version.epoch.branch())
     }
 
+    /// Returns whether the history of `branch` up to `sealed_position` has every write of this value.
+    pub fn is_prefix_of(&self, branch: BranchId, sealed_position: WritePosition) -> bool {
+        self.version.epoch.branch() == branch && self.last_write.unwrap_or(self.sealed_position) <= sealed_position
+    }
+
     /// Records that this value has all writes of `older`, a value of another branch whose writes are counted.
     pub fn add_salvaged_state(&mut self, older: &Self) {
         self.contained_states.extend(older.last_write.map(|last_write| (older.version, last_write)));
@@ -131,6 +136,13 @@ mod tests {
         assert!(!create_summary(0, 2, 9).supersedes(&older));
         assert!(!ValueSummary { is_complete: false, ..create_summary(0, 2, 20) }.supersedes(&older));
         assert!(!ValueSummary { genesis: Hash([1; 32]), ..create_summary(0, 2, 20) }.supersedes(&older));
+    }
+
+    #[test]
+    fn a_value_of_another_branch_or_with_later_writes_is_no_prefix() {
+        assert!(create_summary(0, 1, 10).is_prefix_of(0, WritePosition(10)));
+        assert!(!create_summary(0, 1, 11).is_prefix_of(0, WritePosition(10)));
+        assert!(!create_summary(1, 1, 10).is_prefix_of(0, WritePosition(10)));
     }
 
     #[test]

@@ -6,6 +6,7 @@ use std::ops::RangeInclusive;
 use bytes::Bytes;
 use pallas_codec::entry::WritePosition;
 use pallas_codec::hash::Hash;
+use pallas_wire::ids::BranchId;
 use pallas_wire::stripe::{FragmentId, StripeContent};
 use pallas_wire::write::AdmittedWrite;
 
@@ -116,6 +117,13 @@ pub enum Work {
     },
     /// Deletes all other local stripes and all kept fragments.
     RetainStripes(BTreeSet<Hash>),
+    /// Frees a full disk for the restore of a manifest of `branch` that has `stripes` and seals `sealed_position`. If the
+    /// disk has only a prefix of that history, the driver deletes its complete values and all other stripes (rule C2).
+    DeleteOlderCopy {
+        branch: BranchId,
+        sealed_position: WritePosition,
+        stripes: BTreeSet<Hash>,
+    },
     /// Fails unless the sealed history of the scratch workspace equals that of the live one.
     CompareScratch,
     DiscardScratch,
@@ -128,7 +136,14 @@ pub enum Work {
 impl Work {
     /// Returns whether this work must start only after all earlier ordered work has finished.
     pub fn is_ordered(&self) -> bool {
-        matches!(self, Self::ListStripes | Self::InstallSegments(_) | Self::RetainStripes(_) | Self::DiscardScratch)
+        matches!(
+            self,
+            Self::ListStripes
+                | Self::InstallSegments(_)
+                | Self::RetainStripes(_)
+                | Self::DeleteOlderCopy { .. }
+                | Self::DiscardScratch
+        )
     }
 }
 
@@ -185,13 +200,19 @@ pub enum WorkError {
     /// An I/O error, which another server would not have.
     #[error("{0}")]
     Disk(String),
+    /// The same, for a lack of space.
+    #[error("{0}")]
+    DiskFull(String),
     #[error("{0}")]
     Failed(String),
 }
 
 impl From<std::io::Error> for WorkError {
     fn from(error: std::io::Error) -> Self {
-        Self::Disk(error.to_string())
+        match error.kind() {
+            std::io::ErrorKind::StorageFull | std::io::ErrorKind::QuotaExceeded => Self::DiskFull(error.to_string()),
+            _ => Self::Disk(error.to_string()),
+        }
     }
 }
 

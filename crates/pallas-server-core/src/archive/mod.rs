@@ -321,12 +321,21 @@ impl Archive {
             }
             event => event,
         };
+        let (branch, sealed_position) = (self.epoch.branch(), self.adopted_root.sealed.write);
         self.handle_input(now, presence, |context, phase| match (&mut *phase, event) {
             (Phase::Restoring(restore), ArchiveEvent::Finished { job, result }) if job == restore.job => {
                 // Once the restore is complete, only the optional presence statistics can still fail.
                 if let Err(error) = restore.on_finished(context, result)
                     && !restore.is_complete()
                 {
+                    if matches!(error, WorkError::DiskFull(_)) && restore.has_safe_margin(context.presence) {
+                        let stripes = restore.manifest.iter_stripes().map(|stripe| stripe.hash()).collect();
+                        context.start_work(
+                            job,
+                            Workspace::Live,
+                            Work::DeleteOlderCopy { branch, sealed_position, stripes },
+                        );
+                    }
                     context.record_error("restoring", error);
                     *phase = Phase::RestoreFailed { retry_at: now + context.config.retry_delay };
                 }

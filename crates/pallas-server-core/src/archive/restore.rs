@@ -11,6 +11,7 @@ use std::time::Duration;
 use pallas_codec::entry::WritePosition;
 use pallas_codec::hash::Hash;
 use pallas_codec::versioned::DecodeError;
+use pallas_wire::quorum::FAULT_BOUND;
 use pallas_wire::stripe::Stripe;
 use pallas_wire::time::Instant;
 
@@ -236,6 +237,17 @@ impl Restore {
 
     fn is_manifest_read(&self) -> bool {
         self.is_root_read() && self.unverified.values().all(|(_, kind)| *kind != StripeKind::Page)
+    }
+
+    /// Returns whether the online devices can supply every required stripe, even after f of them have failed.
+    pub fn has_safe_margin(&self, presence: &Presence) -> bool {
+        let is_usable = |holder| presence.is_online(holder) && !self.puller.faulty_holders().contains(&holder);
+        self.is_manifest_read()
+            && self.find_blocked_stripes(presence).is_empty()
+            && self
+                .manifest
+                .iter_required_stripes()
+                .all(|stripe| stripe.compute_margin(is_usable) >= FAULT_BOUND as i32)
     }
 
     pub fn list_shortfalls(&self, presence: &Presence) -> StripeShortfalls {

@@ -75,7 +75,9 @@ pub fn run_work(io: &mut impl WorkspaceIo, data_key: &DataKey, work: Work) -> Wo
                 fragments: coder.encode_fragments(&read_verified_stripe(io, hash)?, &indexes)?,
             })
         }
-        Work::RetainStripes(hashes) => io.retain_stripes(hashes).map(|()| WorkOutput::Done),
+        Work::RetainStripes(hashes) | Work::DeleteOlderCopy { stripes: hashes, .. } => {
+            io.retain_stripes(hashes).map(|()| WorkOutput::Done)
+        }
         Work::ReadWrites(positions) => {
             read_writes(&|query| io.run_query(query), &positions).map(WorkOutput::Writes).map_err(WorkError::from_cause)
         }

@@ -6,16 +6,15 @@ mod scratch;
 mod stripe_files;
 mod workspace;
 
-use std::collections::BTreeSet;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
 use pallas_codec::cipher::DataKey;
-use pallas_codec::hash::Hash;
-use pallas_net::files::FileError;
 use pallas_server_core::archive::worker::run_work;
-use pallas_server_core::archive::{ArchiveEffect, ArchiveEvent, JobId, Prefetcher, Work, WorkError, Workspace};
+use pallas_server_core::archive::{
+    ArchiveEffect, ArchiveEvent, JobId, Prefetcher, Work, WorkError, WorkOutput, Workspace,
+};
 use parking_lot::Mutex;
 use rayon::ThreadPool;
 
@@ -25,6 +24,7 @@ use self::salvage::SalvageWorkspace;
 use self::scratch::ScratchWorkspace;
 pub(crate) use self::stripe_files::{StripeFiles, read_uncached};
 use self::workspace::DiskWorkspace;
+use crate::copy::CopyWriter;
 use crate::store::{Priority, RecordStore};
 
 /// Each thread holds one decoded block, so this count bounds the memory of a rebuild.
@@ -47,28 +47,40 @@ struct SharedState {
     /// Has one thread, so all work of a drill or of salvage runs in order.
     drill_pool: ThreadPool,
     requests: Mutex<PendingRequests>,
-    /// Returns the stripes of the stored register values, which are never deleted (rule C2).
-    list_retained_stripes: Box<dyn Fn() -> Result<BTreeSet<Hash>, FileError> + Send + Sync>,
+    /// Has the stored register values, whose stripes are never deleted (rule C2).
+    copy: CopyWriter,
     on_event: Box<dyn Fn(ArchiveEvent) + Send + Sync>,
 }
 
 impl SharedState {
-    /// Returns the stripes that `job` must keep besides its own. A standby's job also ends the reads of its last epoch.
-    fn prepare_deletion(&self, job: JobId) -> Result<BTreeSet<Hash>, WorkError> {
-        if Prefetcher::owns_job(job) {
+    /// Adds the stripes that a deletion must keep to `work`. Returns false if `work` must be skipped.
+    fn prepare_deletion(&self, job: JobId, work: &mut Work) -> Result<bool, WorkError> {
+        let (hashes, may_be_serving) = match work {
+            Work::RetainStripes(hashes) => (hashes, !Prefetcher::owns_job(job)),
+            Work::DeleteOlderCopy { branch, sealed_position, stripes } => {
+                if !self.copy.delete_older_values(*branch, *sealed_position).map_err(WorkError::from_cause)? {
+                    return Ok(false);
+                }
+                (stripes, false)
+            }
+            _ => return Ok(true),
+        };
+        if !may_be_serving {
+            // The segments of the last epoch would keep their files.
             self.live.store.uninstall_segments()?;
         }
-        (self.list_retained_stripes)().map_err(WorkError::from_cause)
+        hashes.extend(self.copy.list_retained_stripes().map_err(WorkError::from_cause)?);
+        Ok(true)
     }
 }
 
 impl ArchiveExecutor {
-    pub fn new(
+    pub(crate) fn new(
         data_directory: &Path,
         seed_directory: Option<&Path>,
         data_key: DataKey,
         store: Arc<RecordStore>,
-        list_retained_stripes: impl Fn() -> Result<BTreeSet<Hash>, FileError> + Send + Sync + 'static,
+        copy: CopyWriter,
         on_event: impl Fn(ArchiveEvent) + Send + Sync + 'static,
     ) -> io::Result<Self> {
         // One thread more than there are cores keeps them busy during an fsync.
@@ -86,7 +98,7 @@ impl ArchiveExecutor {
             ingest_pool: Priority::Normal.create_pool("ingest", ingest_thread_count)?,
             drill_pool: Priority::Background.create_pool("drill", 1)?,
             requests: Mutex::default(),
-            list_retained_stripes: Box::new(list_retained_stripes),
+            copy,
             on_event: Box::new(on_event),
         })))
     }
@@ -111,11 +123,8 @@ impl ArchiveExecutor {
         };
         let state = self.0.clone();
         let task = move || {
-            if let Work::RetainStripes(hashes) = &mut work {
-                match state.prepare_deletion(job) {
-                    Ok(retained) => hashes.extend(retained),
-                    Err(error) => return (state.on_event)(ArchiveEvent::Finished { job, result: Err(error) }),
-                }
+            if let result @ (Ok(false) | Err(_)) = state.prepare_deletion(job, &mut work) {
+                return (state.on_event)(ArchiveEvent::Finished { job, result: result.map(|_| WorkOutput::Done) });
             }
             let result = match workspace {
                 Workspace::Live => match state.live.files.restore_directory() {

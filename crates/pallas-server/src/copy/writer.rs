@@ -7,11 +7,12 @@ use std::sync::{Arc, mpsc};
 
 use bytes::Bytes;
 use pallas_codec::cipher::DataKey;
+use pallas_codec::entry::WritePosition;
 use pallas_codec::hash::Hash;
 use pallas_net::files::FileError;
 use pallas_server_core::local_copy::{LocalValue, ValueSummary};
 use pallas_server_core::{EncryptedBatch, Event, LocalTail};
-use pallas_wire::ids::{BatchPosition, Epoch};
+use pallas_wire::ids::{BatchPosition, BranchId, Epoch};
 
 use super::batch_link::LogRow;
 use super::batch_log::{BatchLog, StoredBatch};
@@ -124,6 +125,25 @@ impl CopyWriter {
         })
     }
 
+    /// Deletes the complete values, if all values are prefixes of the history of `branch` up to `sealed_position`.
+    /// Returns whether they are.
+    pub fn delete_older_values(&self, branch: BranchId, sealed_position: WritePosition) -> Result<bool, FileError> {
+        self.call(move |copy| {
+            let genesis = copy.selected_genesis;
+            let is_prefix = |file: &ValueFile| {
+                !file.is_quarantine()
+                    && Some(file.summary.genesis) == genesis
+                    && file.summary.is_prefix_of(branch, sealed_position)
+            };
+            let are_prefixes = copy.values.list_faulty_paths().is_empty() && copy.values.values.iter().all(is_prefix);
+            if are_prefixes && copy.values.values.iter().any(|file| file.summary.is_complete) {
+                tracing::warn!("the disk is full; deleting its older copy of the history, which the devices hold");
+                copy.values.remove_values(|file| file.summary.is_complete)?;
+            }
+            Ok(are_prefixes)
+        })
+    }
+
     pub fn list_earlier_states(&self) -> Vec<EarlierState> {
         list_earlier_states(&self.call(|copy| copy.values.values.clone()), &self.data_key)
     }
@@ -165,6 +185,8 @@ struct LocalCopy {
     batch_log: BatchLog,
     values: ValueDirectory,
     mark_writer: MarkWriter,
+    /// The argument of the last successful [`Self::select_history`].
+    selected_genesis: Option<Hash>,
     /// The epoch of the newest value, even if its write has failed.
     epoch: Epoch,
     /// The newest value, while its write keeps failing.
@@ -191,6 +213,7 @@ impl LocalCopy {
             mark_writer: MarkWriter::open(directory),
             epoch: get_newest_version(&values.values).epoch,
             unwritten_value: None,
+            selected_genesis: None,
             salvaged_states: Vec::new(),
             has_only_own_batches: false,
             unlisted_stripes: if values.values.is_empty() { list_stripes(directory)? } else { BTreeSet::new() },
@@ -298,6 +321,7 @@ impl LocalCopy {
             let unwritten_version = self.unwritten_value.as_ref().map(|local| local.summary.version);
             self.epoch = get_newest_version(&self.values.values).max(unwritten_version.unwrap_or_default()).epoch;
         }
+        self.selected_genesis = Some(genesis);
         Ok(())
     }
 

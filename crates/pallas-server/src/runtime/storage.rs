@@ -58,13 +58,12 @@ impl ServerStorage {
         let copy = CopyWriter::start(directory.path(), seed_directory.clone(), data_key, move |event| {
             copy_sender.send(event)
         })?;
-        let retaining_copy = copy.clone();
         let archive = ArchiveExecutor::new(
             directory.path(),
             seed_directory.as_deref(),
             data_key.clone(),
             store.clone(),
-            move || retaining_copy.list_retained_stripes(),
+            copy.clone(),
             move |event| archive_sender.send(Event::Archive(event)),
         )?;
         Ok(Self { directory, store, copy, archive })

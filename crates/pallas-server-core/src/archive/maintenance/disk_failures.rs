@@ -21,7 +21,7 @@ pub(in crate::archive) struct DiskFailures(BTreeMap<EssentialWork, (u32, String)
 impl DiskFailures {
     pub(super) fn record_result(&mut self, work: EssentialWork, result: &Result<WorkOutput, WorkError>) {
         let failure_count = self.0.remove(&work).map_or(0, |(count, _)| count);
-        if let Err(WorkError::Disk(cause)) = result {
+        if let Err(WorkError::Disk(cause) | WorkError::DiskFull(cause)) = result {
             self.0.insert(work, (failure_count + 1, cause.clone()));
         }
     }

@@ -23,6 +23,7 @@ mod rewriting;
 mod sealing;
 mod spreading;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use pallas_codec::entry::WritePosition;
@@ -198,7 +199,7 @@ impl Maintenance {
         self.deferred.is_some()
     }
 
-    pub fn list_blocked_attachments(&self, presence: &Presence) -> std::collections::BTreeSet<Hash> {
+    pub fn list_blocked_attachments(&self, presence: &Presence) -> BTreeSet<Hash> {
         self.deferred.as_ref().map(|deferred| deferred.list_blocked_hashes(presence)).unwrap_or_default()
     }
 

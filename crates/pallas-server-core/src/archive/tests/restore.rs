@@ -1,6 +1,7 @@
 use super::site::*;
 use crate::archive::Work;
 use crate::archive::memory_workspace::MemoryFiles;
+use crate::archive::worker::WorkspaceIo;
 
 #[test]
 fn a_rebuild_pulls_each_byte_once_and_spreads_the_upload() {
@@ -135,6 +136,22 @@ fn kept_fragments_are_decoded_without_any_holder() {
 
     site.disconnect(0..7);
     site.start_server(files);
+
+    site.finish_restore();
+}
+
+#[test]
+fn a_full_disk_drops_its_older_copy_only_while_the_devices_have_a_margin() {
+    let mut site = Site::start(7);
+    site.seal_stripes(2);
+    site.disconnect(2..7);
+    site.start_server(MemoryFiles::default());
+    site.live.write_stripe(DISK_FILLING_STRIPE, Default::default()).unwrap();
+    site.run_for(MINUTE);
+    assert!(site.get_status().last_error.is_some());
+    assert!(site.live.read_stripe(DISK_FILLING_STRIPE).is_some());
+
+    site.connect(2..7);
 
     site.finish_restore();
 }

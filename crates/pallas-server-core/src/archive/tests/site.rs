@@ -18,7 +18,7 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::airtime::link_model::LinkModel;
 use crate::archive::memory_workspace::{MemoryFiles, MemoryWorkspace};
-use crate::archive::worker::{WorkResult, run_work};
+use crate::archive::worker::{WorkResult, WorkspaceIo, run_work};
 use crate::archive::*;
 use crate::membership::presence::Presence;
 use crate::membership::presence::tests::create_member;
@@ -85,6 +85,9 @@ pub struct Site {
 fn create_workspace(files: MemoryFiles) -> MemoryWorkspace<Bytes> {
     MemoryWorkspace::new(files, ENTRIES_PER_STRIPE)
 }
+
+/// No stripe can be ingested while the server's disk has a file with this hash.
+pub const DISK_FILLING_STRIPE: Hash = Hash([0xff; 32]);
 
 /// Returns the defaults, with a minute in place of an hour.
 pub fn create_config() -> ArchiveConfig {
@@ -388,6 +391,9 @@ impl Site {
     fn execute_work(&mut self, workspace: Workspace, work: Work) -> WorkResult {
         match (workspace, work) {
             (_, work) if (self.is_failing)(&work) => Err(WorkError::from_cause("injected failure")),
+            (_, Work::IngestStripe(_)) if self.live.read_stripe(DISK_FILLING_STRIPE).is_some() => {
+                Err(std::io::Error::from(std::io::ErrorKind::StorageFull).into())
+            }
             (_, Work::CompareScratch) if self.live.log.starts_with(&self.scratch.log) => Ok(WorkOutput::Done),
             (_, Work::DiscardScratch) => {
                 self.scratch = create_workspace(MemoryFiles::default());
