@@ -82,6 +82,7 @@ impl Leadership {
         for (connection, _) in self.roster.iter_connections().filter(|&(_, other)| other == member) {
             self.update_member_credential(context, connection, member);
         }
+        self.reconfiguration.is_name_check_due = true;
         if self.proposer.newest_value().membership.is_voter(&member) {
             self.roster.send_heartbeat_if_due(context, member);
         }

@@ -83,6 +83,8 @@ pub(super) struct Reconfiguration {
     /// The committed revocations and those that wait for a commit. All of them block clients at once.
     pub(super) revocations: RevocationList,
     has_new_revocations: bool,
+    /// Whether a member has connected since the names in the value were last compared with those of the roster.
+    pub(super) is_name_check_due: bool,
     /// The connections whose devices were told that they are revoked.
     blocked_connections: BTreeSet<ConnectionId>,
     /// The committed level, or a higher one that waits for a commit.
@@ -102,6 +104,7 @@ impl Reconfiguration {
             voters: None,
             revocations: adopted_value.membership.revocations.clone(),
             has_new_revocations: false,
+            is_name_check_due: false,
             blocked_connections: BTreeSet::new(),
             format_level: adopted_value.membership.format_level,
             extent_count: 0,
@@ -211,6 +214,30 @@ impl Leadership {
             self.propose_branches(context);
         } else if let Some(root) = context.archive.take_proposal(context.now, &mut context.presence) {
             self.proposer.propose(context, &self.roster, Change::Archive, |value| value.set_archive(root));
+        } else if self.is_restored() && std::mem::take(&mut self.reconfiguration.is_name_check_due) {
+            self.propose_changed_names(context);
+        }
+    }
+
+    /// A new credential may rename a member, and a blocked spare asks for devices by the names in the value.
+    fn propose_changed_names(&mut self, context: &mut Context) {
+        let (roster, value) = (&self.roster, self.value());
+        let is_outdated =
+            |member: &Member, name: &Arc<str>| roster.is_online(member) && roster.get_name(member) != *name;
+        let ensembles = value.extents.iter().flat_map(Extent::iter_named_members);
+        if value.membership.voter_sets.iter().flatten().chain(ensembles).any(|(member, name)| is_outdated(member, name))
+        {
+            self.proposer.propose(context, roster, Change::Names, |value| {
+                let ensembles = value
+                    .extents
+                    .iter_mut()
+                    .flat_map(|extent| extent.ensemble.members.iter().zip(&mut extent.member_names));
+                for (member, name) in value.membership.voter_sets.iter_mut().flatten().chain(ensembles) {
+                    if is_outdated(member, name) {
+                        *name = roster.get_name(member);
+                    }
+                }
+            });
         }
     }
 
@@ -271,7 +298,9 @@ impl Leadership {
                 }
             }
             Change::JointVoters => RareState::VotersChanged.record(),
-            Change::FinalVoters | Change::Revocations | Change::FormatLevel => self.announce_membership(context),
+            Change::FinalVoters | Change::Names | Change::Revocations | Change::FormatLevel => {
+                self.announce_membership(context)
+            }
         }
     }
 

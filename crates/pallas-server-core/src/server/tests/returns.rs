@@ -188,7 +188,6 @@ fn an_absent_store_that_was_once_damaged_is_not_lost_after_a_rebuild() {
 }
 
 #[test]
-#[should_panic(expected = "open bug")]
 fn a_blocked_spare_asks_for_a_renamed_voter_by_its_new_name() {
     let mut cluster = Cluster::start_site(7);
     cluster.disconnect_devices(&[0]);
@@ -203,7 +202,7 @@ fn a_blocked_spare_asks_for_a_renamed_voter_by_its_new_name() {
 
     let mut names = cluster.get_status(spare).needed_devices.unwrap().names;
     names.sort();
-    assert_eq!(names, ["device-1", "device-2", "pharmacy"].map(Into::into), "open bug: a former name");
+    assert_eq!(names, ["device-1", "device-2", "pharmacy"].map(Into::into));
 }
 
 fn seal_saved_writes(cluster: &mut Cluster) {
