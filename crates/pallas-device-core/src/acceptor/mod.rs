@@ -250,6 +250,12 @@ impl Acceptor {
                     self.messages.push_back((connection, DeviceMessage::RetainedValue(value.clone())));
                 }
                 let server_key = session.peer.key;
+                // A readiness check must not miss an outdated spare until the next heartbeat.
+                if let Some(server) =
+                    self.certified_server.filter(|server| server.connection != connection && self.is_voter())
+                {
+                    self.report_other_servers(server.connection, server.epoch);
+                }
                 let report = self.create_report(now, server_key, &probe);
                 self.messages.push_back((connection, self.create_report_message(connection, report)));
                 Ok(None)

@@ -138,6 +138,19 @@ fn a_new_credential_makes_a_spare_of_0_3_outdated_below_format_level_4() {
 }
 
 #[test]
+fn the_server_learns_of_a_spare_as_soon_as_a_voter_answers_its_probe() {
+    let mut cluster = Cluster::start_site(7);
+    // A heartbeat can coincide with only one of the two steps.
+    for expected_count in [1, 2] {
+        cluster.start_spare(&[0]);
+
+        cluster.run_step();
+
+        assert_eq!(cluster.get_status(0).releases.other_servers.len(), expected_count);
+    }
+}
+
+#[test]
 fn members_that_an_older_server_has_recorded_under_new_credentials_vote_for_a_newer_one() {
     let mut cluster = Cluster::start_site(9);
     cluster.servers[0].peer.release = Release::V0_3;
