@@ -1,7 +1,4 @@
-"""Expected: a spare whose disk can hold the history rebuilds, whatever older history that disk has.
-
-Actual: rule C2 keeps the older stripes until the newer ones are complete, so the disk must hold both.
-"""
+"""A spare rebuilds on a disk that can hold the current history, but not together with its older copy."""
 
 import os
 import random
