@@ -79,8 +79,7 @@ impl ServerOverview {
         }
         findings.extend(status.archive.deferred_attachments.as_ref().map(|deferred| {
             let names = Some(deferred.needed_devices.clone()).filter(|names| !names.is_empty());
-            let procedure = "If the devices below are gone for good, restart the server without --defer-attachments, \
-                             and request a forced recovery.";
+            let procedure = "If the devices below are gone for good, request a forced recovery.";
             Finding::new(Headline::RestoringAttachments)
                 .with_details([format!("{} parts are left. Backups wait for them.", deferred.remaining_stripe_count)])
                 .with_details(names.is_some().then_some(procedure))
@@ -333,7 +332,7 @@ mod tests {
         status.archive.deferred_attachments =
             Some(pallas_wire::status::archive::DeferredStatus { remaining_stripe_count, needed_devices });
         let text = format_findings(status, None);
-        assert!(text.contains("Backups wait") && text.contains("without --defer-attachments"), "{text}");
+        assert!(text.contains("Backups wait") && text.contains("request a forced recovery"), "{text}");
     }
 
     #[test]

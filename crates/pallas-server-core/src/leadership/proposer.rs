@@ -42,8 +42,6 @@ pub enum Change {
     Ensemble,
     JointVoters,
     FinalVoters,
-    /// The device names of voters and ensemble members.
-    Names,
     Revocations,
     Branches,
     FormatLevel,

@@ -227,16 +227,18 @@ impl Leadership {
         let ensembles = value.extents.iter().flat_map(Extent::iter_named_members);
         if value.membership.voter_sets.iter().flatten().chain(ensembles).any(|(member, name)| is_outdated(member, name))
         {
-            self.proposer.propose(context, roster, Change::Names, |value| {
+            self.proposer.propose(context, roster, Change::JointVoters, |value| {
+                let mut voters = value.membership.voter_sets[0].clone();
                 let ensembles = value
                     .extents
                     .iter_mut()
                     .flat_map(|extent| extent.ensemble.members.iter().zip(&mut extent.member_names));
-                for (member, name) in value.membership.voter_sets.iter_mut().flatten().chain(ensembles) {
+                for (member, name) in voters.iter_mut().chain(ensembles) {
                     if is_outdated(member, name) {
                         *name = roster.get_name(member);
                     }
                 }
+                value.membership.voter_sets.push(voters);
             });
         }
     }
@@ -298,9 +300,7 @@ impl Leadership {
                 }
             }
             Change::JointVoters => RareState::VotersChanged.record(),
-            Change::FinalVoters | Change::Names | Change::Revocations | Change::FormatLevel => {
-                self.announce_membership(context)
-            }
+            Change::FinalVoters | Change::Revocations | Change::FormatLevel => self.announce_membership(context),
         }
     }
 
