@@ -32,7 +32,9 @@ with Site(FAST_SEAL) as site:
     site.run_command("restore", "force", order, *server)
     writer.save_write("PUT", "patients/later", {})
     export = site.capture_command("export", *server).stdout
-    check_equal("missing records", [], [key for key in ("1", "sealed", "unsealed", "later") if f'"{key}"' not in export])
+    check_equal(
+        "missing records", [], [key for key in ("1", "sealed", "unsealed", "later") if f'"{key}"' not in export]
+    )
     arguments = ["backup", "--data-dir", str(spare.data_directory), "--output", str(site.root / "backup")]
 
     def get_backup_error() -> str | None:
