@@ -8,7 +8,7 @@ use super::cache::SizedCache;
 
 /// The encoding of the state in a stored snapshot. Raise the version when [`KeyState`] or the result of a replay changes.
 /// Reads then ignore the older snapshots, and merges replace them.
-pub(super) const STATE_FORMAT: Format = Format::new("record state", 2);
+pub(super) const STATE_FORMAT: Format = Format::new("record state", 3);
 
 const CACHE_BYTES: u64 = 128 << 20;
 

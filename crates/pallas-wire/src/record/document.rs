@@ -149,7 +149,7 @@ impl Document {
                 .all(|(name, (_, left))| right.get_mut(name).is_some_and(|right| left.equals(right)))
     }
 
-    fn is_object(&self) -> bool {
+    pub fn is_object(&self) -> bool {
         self.get_text().is_none_or(|text| text.starts_with(b"{"))
     }
 

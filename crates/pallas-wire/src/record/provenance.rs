@@ -160,6 +160,8 @@ pub(super) struct Provenance {
     is_removed: bool,
     /// For a member that is incremented since `origin`: the number before that, or `None` if it was missing.
     original_number: Option<Option<Box<[u8]>>>,
+    /// The write that last removed or replaced an object in this member, and with it all of that object's members.
+    object_removal: Option<Box<Authorship>>,
     edits: Option<Arc<MemberEdits>>,
 }
 
@@ -192,7 +194,11 @@ impl Provenance {
                     member.writes.add_writes(write);
                     member.original_number.get_or_insert_with(|| previous.as_deref().map(Box::from));
                 }
-                &MemberDiff::Replaced { is_removed, .. } => *member = Self { is_removed, ..Self::new(write) },
+                &MemberDiff::Replaced { is_removed, ref previous } => {
+                    let was_object = previous.as_ref().is_some_and(Document::is_object);
+                    let object_removal = was_object.then(|| Box::new(write.clone())).or(member.object_removal.take());
+                    *member = Self { is_removed, object_removal, ..Self::new(write) };
+                }
             }
             edits.removed_count += usize::from(member.is_removed);
         }
@@ -211,15 +217,20 @@ impl Provenance {
     }
 
     /// Removes from `diff` the members whose values do not come from the origin. From 0.4.0, it also undoes their
-    /// increments, so that `diff` has the values that the origin wrote.
+    /// increments, so that `diff` has the values that the origin wrote, and keeps the members that a new object lacks.
     pub fn retain_inherited_members(&self, diff: &mut Diff, rules: Rules) {
         let Some(edits) = &self.edits else { return };
         diff.retain_mut(|(name, member_diff)| match (edits.members.get(name), member_diff) {
-            (Some(member), _) if member.origin != self.origin => false,
-            (Some(member), MemberDiff::Nested(diff)) => {
+            (Some(member), MemberDiff::Nested(diff))
+                if member.origin == self.origin || rules >= Rules::V0_4 && member.object_removal.is_none() =>
+            {
+                if member.origin != self.origin {
+                    retain_added_members(diff);
+                }
                 member.retain_inherited_members(diff, rules);
                 !diff.is_empty()
             }
+            (Some(member), _) if member.origin != self.origin => false,
             (Some(Self { original_number: Some(number), .. }), MemberDiff::Replaced { previous, .. })
                 if rules >= Rules::V0_4 =>
             {
@@ -228,6 +239,14 @@ impl Provenance {
             }
             _ => true,
         });
+    }
+
+    /// Returns whether `diff` adds a member to this object, whose predecessor was removed without `reader` seeing it.
+    fn adds_to_replaced_object(&self, diff: &Diff, reader: Reader<'_>) -> bool {
+        reader.rules >= Rules::V0_4
+            && self.object_removal.as_ref().is_some_and(|removal| removal.has_unseen_write(reader))
+            && self.origin.has_unseen_write(reader)
+            && has_added_member(diff)
     }
 
     fn has_unseen_member(&self, diff: &Diff, reader: Reader<'_>, counts_removals: bool) -> bool {
@@ -241,6 +260,7 @@ impl Provenance {
                 MemberDiff::Incremented { .. } => false,
                 MemberDiff::Nested(diff) => {
                     member.unwrap_or(&unedited).has_unseen_member(diff, reader, counts_removals)
+                        || counts_removals && member.is_some_and(|member| member.adds_to_replaced_object(diff, reader))
                 }
                 MemberDiff::Replaced { previous: Some(_), .. } => {
                     member.unwrap_or(&unedited).writes.has_unseen_write(reader)
@@ -252,6 +272,23 @@ impl Provenance {
             }
         })
     }
+}
+
+fn has_added_member(diff: &Diff) -> bool {
+    diff.iter().any(|(_, member_diff)| match member_diff {
+        MemberDiff::Nested(diff) => has_added_member(diff),
+        _ => matches!(member_diff, MemberDiff::Replaced { previous: None, .. }),
+    })
+}
+
+fn retain_added_members(diff: &mut Diff) {
+    diff.retain_mut(|(_, member_diff)| match member_diff {
+        MemberDiff::Nested(diff) => {
+            retain_added_members(diff);
+            !diff.is_empty()
+        }
+        _ => matches!(member_diff, MemberDiff::Replaced { previous: None, .. }),
+    });
 }
 
 /// Returns whether a value that `diff` replaced differs from the same member of `earlier`.

@@ -2,6 +2,7 @@
 
 use super::*;
 use crate::collection::RESOLVED_CONFLICT_COLLECTION;
+use crate::compatibility::FormatLevel;
 
 fn create_edit(operation: Operation, value: &'static str, read_version: u64) -> Change {
     Change { read_version: Some(WritePosition(read_version)), ..create_change("a", operation, value) }
@@ -137,6 +138,46 @@ fn a_write_of_batch_format_1_keeps_its_outcome() {
         (create_marker(2), Applied),
     ] {
         assert_eq!(log.append_write("ana", [change.clone()]), expected, "{change:?}");
+    }
+}
+
+/// Returns the outcomes at format levels 3 and 4 of a patch by "ana", who has read only the first of `writes`.
+fn evaluate_nested_patch(writes: &[(&str, Operation, &'static str)]) -> [Outcome; 2] {
+    [FormatLevel::V0_3, FormatLevel::V0_4].map(|level| {
+        let mut log = Log { authorization: Some(Authorization::Permitted.upgrade_rules(level)), ..Log::default() };
+        for &(device, operation, value) in writes {
+            log.append_write(device, [create_change("a", operation, value)]);
+        }
+        log.append_write("ana", [create_edit(Patch, r#"{"a":{"b":{"dose":3}}}"#, 1)])
+    })
+}
+
+const OBJECT_WITH_DOSE: &str = r#"{"a":{"b":{"dose":1}}}"#;
+const OBJECT_WITHOUT_DOSE: &str = r#"{"a":{"b":{"drug":2}}}"#;
+
+#[test]
+fn a_patch_overwrites_a_member_that_was_removed_with_its_object() {
+    let removals = [(Patch, r#"{"a":null}"#), (Patch, r#"{"a":{"b":null}}"#), (Patch, r#"{"a":0}"#), (Put, "{}")];
+    for ((operation, removal), creation) in removals.into_iter().flat_map(|removal| [(removal, Patch), (removal, Put)])
+    {
+        for has_later_put in [false, true] {
+            let mut writes = vec![("bo", Put, OBJECT_WITH_DOSE), ("bo", operation, removal)];
+            writes.push(("bo", creation, OBJECT_WITHOUT_DOSE));
+            writes.extend(has_later_put.then_some(("bo", Put, OBJECT_WITHOUT_DOSE)));
+            let legacy_outcome = if (operation, creation) == (Put, Put) { Overwrote } else { Applied };
+            assert_eq!(evaluate_nested_patch(&writes), [legacy_outcome, Overwrote], "{writes:?}");
+        }
+    }
+}
+
+#[test]
+fn a_patch_adds_a_member_to_a_new_object_without_a_conflict() {
+    let (put, own_removal) = (("bo", Put, OBJECT_WITH_DOSE), ("ana", Patch, r#"{"a":null}"#));
+    for mut writes in
+        [vec![("bo", Put, "{}")], vec![("bo", Put, "{}"); 2], vec![put, own_removal], vec![put, put, own_removal]]
+    {
+        writes.push(("bo", Patch, OBJECT_WITHOUT_DOSE));
+        assert_eq!(evaluate_nested_patch(&writes), [Applied, Applied], "{writes:?}");
     }
 }
 
