@@ -100,6 +100,8 @@ pub struct OverlayEffects {
     pub has_pending_writes: bool,
     /// A pending `put` or `delete` has made the saved state irrelevant.
     pub is_replaced: bool,
+    /// The oldest version that the author of a pending patch had seen, of those patches that may be rejected.
+    patched_version: Option<WritePosition>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -126,6 +128,8 @@ pub struct RecordWrite {
     pub receipt: Option<Receipt>,
     /// The position of the last entry before the write, if that is saved.
     preceding_position: Option<WritePosition>,
+    /// Whether the write has several changes, of which any may reject all.
+    is_batch: bool,
     /// Each change with its position, if the write is saved.
     changes: Vec<(Change, Option<WritePosition>)>,
 }
@@ -171,7 +175,8 @@ pub fn split_write(outbox_index: u64, write: &Write, receipt: Option<Receipt>) -
         |later_count| receipt.map(|receipt| WritePosition(receipt.position.0.saturating_sub(later_count)));
     let (mut parts, preceding_position) = (BTreeMap::new(), find_position(write.position_count()));
     for (change, later_count) in write.changes.iter().zip((0..write.position_count()).rev()) {
-        let empty_part = RecordWrite { outbox_index, receipt, preceding_position, changes: Vec::new() };
+        let is_batch = write.changes.len() > 1;
+        let empty_part = RecordWrite { outbox_index, receipt, preceding_position, is_batch, changes: Vec::new() };
         parts
             .entry(change.key.clone())
             .or_insert(empty_part)
@@ -218,11 +223,18 @@ impl CacheEntry {
         self.is_deleted = false;
     }
 
+    /// A pending patch can hide another device's edit. If it is then rejected, no conflict lists that edit, so a later
+    /// write must not count as having seen it.
+    fn get_shown_version(&self) -> Option<WritePosition> {
+        let version = self.state.version()?;
+        Some(version.min(self.overlay.patched_version.unwrap_or(version))).filter(|version| version.0 > 0)
+    }
+
     /// Returns what an answer with this entry shows, unless `marks` already say so.
     pub fn find_shown_version(&self, marks: &ReadMarks) -> Option<ShownVersion> {
         let shown = ShownVersion {
             key: self.key.clone(),
-            version: self.state.version().unwrap_or_default(),
+            version: self.get_shown_version().unwrap_or_default(),
             is_overlaid: (self.overlay.has_pending_writes || self.edit_position.is_some())
                 && self.state.value().is_some(),
             deleted_position: if self.is_deleted { self.snapshot.position } else { WritePosition(0) },
@@ -287,6 +299,11 @@ impl CacheEntry {
                     (_, CachedState::Present { .. }) => {
                         edits.push((change.operation, &change.value));
                         position.inspect(|&position| self.record_saved_edit(write, position));
+                        let may_be_rejected = position.is_none() && (write.is_batch || change.if_version.is_some());
+                        if may_be_rejected && change.operation == Operation::Patch {
+                            let versions = [self.overlay.patched_version, change.if_version.or(change.read_version)];
+                            self.overlay.patched_version = versions.into_iter().flatten().min();
+                        }
                     }
                 }
             }
@@ -320,7 +337,7 @@ impl CacheEntry {
         };
         self.is_deleted = change.operation == Operation::Delete;
         self.snapshot.position = position.unwrap_or(self.snapshot.position);
-        (self.overlay.is_replaced, self.edit_position) = (position.is_none(), None);
+        (self.overlay.is_replaced, self.overlay.patched_version, self.edit_position) = (position.is_none(), None, None);
     }
 
     /// Returns the version to show under the pending `put`. Its value lacks the writes that its author had not seen.
@@ -352,7 +369,8 @@ impl CacheEntry {
     }
 
     pub fn into_view(self) -> Option<RecordView> {
-        let CachedState::Present { value, version } = self.state else { return None };
+        let version = self.get_shown_version();
+        let CachedState::Present { value, .. } = self.state else { return None };
         let (edit_position, has_pending_writes) = (self.edit_position, self.overlay.has_pending_writes);
         Some(RecordView { id: self.key.id, value, version, edit_position, has_pending_writes })
     }

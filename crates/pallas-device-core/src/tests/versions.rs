@@ -75,6 +75,27 @@ fn pending_puts_of_an_outdated_version_never_lead_to_the_removal_of_a_foreign_ed
 }
 
 #[test]
+fn a_patch_that_may_be_rejected_is_not_shown_under_a_version_that_its_author_has_not_seen() {
+    let patch = create_change("a", Patch, json!({"allergy": "nuts"}));
+    let conditional = Change { if_version: Some(WritePosition(1)), ..patch.clone() };
+    for (writes, expected_version, expected_outcomes) in [
+        (vec![vec![conditional]; 2], 1, vec![Conflict; 3]),
+        (vec![vec![create_change("missing", Patch, json!({})), patch.clone()]], 1, vec![Conflict; 3]),
+        (vec![vec![patch]], 2, vec![Overwrote, Applied]),
+    ] {
+        let mut fixture = create_reader();
+        writes.into_iter().for_each(|changes| _ = fixture.submit_changes(changes).unwrap());
+        fixture.server.save_change(create_change("a", Patch, json!({"allergy": "penicillin"})));
+
+        assert_eq!(read_before_upload(&mut fixture), (json!({"allergy": "nuts"}), Some(expected_version)));
+
+        submit_conditional_put(&mut fixture, expected_version);
+        save_outbox(&mut fixture);
+        assert_eq!(Vec::from_iter(fixture.server.log[2..].iter().map(|entry| entry.outcome)), expected_outcomes);
+    }
+}
+
+#[test]
 fn a_read_shows_a_pending_write_that_takes_effect_after_a_rejected_one_of_its_version() {
     let mut fixture = create_reader();
     submit_conditional_put(&mut fixture, 1);
