@@ -2,12 +2,14 @@
 
 use pallas_codec::entry::{RecordKey, WritePosition};
 use pallas_codec::versioned::{Format, migrate};
+use pallas_wire::collection::is_reserved_collection;
 use pallas_wire::index::{IndexDefinition, TermRange};
 use serde::Deserialize;
 
 use super::entry::{CacheEntry, CachedState, ReadMarks, Snapshot};
 use super::selector::Selector;
 use super::subscription::{Phase, Progress};
+use crate::outbox::load_receipt_position;
 use crate::rows::load_row_with;
 use crate::storage::{Storage, StorageError, Table};
 
@@ -18,12 +20,26 @@ pub(super) fn load_entry_row(
     table: Table,
     key: &[u8],
 ) -> Result<Option<CacheEntry>, StorageError> {
-    load_row_with(storage, table, key, |encoded| {
-        FORMAT.decode_migrating(
-            encoded,
-            &[migrate::<CacheEntryV1, _>, migrate::<CacheEntryV2, _>, migrate::<CacheEntryV2, _>],
-        )
-    })
+    let row = load_row_with(storage, table, key, |encoded| {
+        let migrations = [migrate::<CacheEntryV1, _>, migrate::<CacheEntryV2, _>, migrate::<CacheEntryV2, _>];
+        let is_migrated = usize::from(FORMAT.split_version(encoded)?.0) <= migrations.len();
+        Ok((FORMAT.decode_migrating(encoded, &migrations)?, is_migrated))
+    })?;
+    row.map(|(entry, is_migrated)| if is_migrated { derive_missing_fields(storage, entry) } else { Ok(entry) })
+        .transpose()
+}
+
+/// Adds what the rows before version 4 do not say about the device's own released writes.
+fn derive_missing_fields(storage: &dyn Storage, mut entry: CacheEntry) -> Result<CacheEntry, StorageError> {
+    entry.is_deleted = entry.state == CachedState::Missing
+        && entry.marks.version.0 > 0
+        && !is_reserved_collection(&entry.key.collection);
+    // A server's answer includes no write after its position, so the device has applied such a write to this record.
+    if let Some(index) = entry.snapshot.outbox_end_index.checked_sub(1).filter(|_| entry.state.version().is_some()) {
+        entry.edit_position =
+            load_receipt_position(storage, index)?.filter(|&position| position > entry.snapshot.position);
+    }
+    Ok(entry)
 }
 
 pub(super) fn load_progress_row(storage: &dyn Storage, key: &[u8]) -> Result<Option<Progress>, StorageError> {

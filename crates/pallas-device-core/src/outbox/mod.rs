@@ -268,6 +268,11 @@ fn load_receipt_row(storage: &dyn Storage, index: u64) -> Result<Option<ReceiptR
     Ok(row.filter(|row| is_possible_id(index, row.receipt.write_id)))
 }
 
+/// Returns the position in the stored receipt of the write at `index`, whatever its generation.
+pub fn load_receipt_position(storage: &dyn Storage, index: u64) -> Result<Option<WritePosition>, StorageError> {
+    Ok(load_receipt_row(storage, index)?.map(|row| row.receipt.position))
+}
+
 /// Returns whether `index` leaves space for the earlier writes of the producer of `id`.
 fn is_possible_id(index: u64, id: WriteId) -> bool {
     id.sequence.checked_sub(1).is_some_and(|earlier_count| earlier_count <= index)

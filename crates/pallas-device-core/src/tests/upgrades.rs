@@ -1,7 +1,8 @@
 //! Stores of earlier releases, and servers that run one.
 
 use pallas_codec::entry::Operation::{Delete, Patch, Put};
-use pallas_codec::entry::{Outcome, RecordKey, WriteId};
+use pallas_codec::entry::{Outcome, RecordKey, WriteId, WritePosition};
+use pallas_codec::versioned::Format;
 use pallas_wire::client_message::{ClientReply, ClientRequest, SiteState};
 use pallas_wire::collection::INDEX_COLLECTION;
 use pallas_wire::compatibility::Release;
@@ -12,6 +13,7 @@ use pallas_wire::write::{Change, Write};
 use serde_json::{Value, json};
 
 use super::fixture::{Fixture, convert_to_json, create_change, create_key};
+use crate::cache::CacheEntry;
 use crate::rows::{load_row, store_row};
 use crate::storage::{Storage, Table};
 use crate::{Consistency, ReadValue, WriteState};
@@ -59,6 +61,55 @@ fn pending_writes_of_release_0_1_overwrite_exactly_the_unseen_changes() {
         let expected = if has_unseen_changes { Outcome::Overwrote } else { Outcome::Applied };
         assert_eq!(write_ids.map(|write_id| get_outcome(&fixture, write_id)), [expected; 3]);
     }
+}
+
+/// Rewrites the evictable records in the format of release 0.3, and restarts the device offline.
+fn upgrade_cache(fixture: &mut Fixture) {
+    for (_, row) in fixture.storage.entries.iter_mut().filter(|((table, _), _)| *table == Table::Cache) {
+        let CacheEntry { key, state, snapshot, marks, .. } = Format::new("row", 4).decode(row).unwrap();
+        let fields = (key, state, snapshot, marks.version, marks.overlaid_versions.last(), 0_u64);
+        *row = Format::new("row", 3).encode(&fields).into();
+    }
+    fixture.restart();
+}
+
+#[test]
+fn a_precondition_disregards_the_own_edit_in_a_cached_record_of_release_0_3() {
+    for (is_edited, expected) in [(true, Outcome::Applied), (false, Outcome::Conflict)] {
+        let mut fixture = Fixture::create_online();
+        fixture.server.save_change(create_change("a", Put, json!({})));
+        fixture.read_record("a").unwrap();
+        fixture.submit_write("b", Put, json!({}));
+        fixture.submit_write(if is_edited { "a" } else { "b" }, Patch, json!({"ward": 2}));
+        fixture.exchange_messages();
+        fixture.seal_log();
+        upgrade_cache(&mut fixture);
+
+        fixture.read_record("a").unwrap();
+        fixture.connect();
+        let patch = Change { if_version: Some(WritePosition(1)), ..create_change("a", Patch, json!({"bed": 1})) };
+        let outcomes = [(); 2].map(|()| {
+            let write_id = fixture.submit_changes(vec![patch.clone()]).unwrap();
+            fixture.exchange_messages();
+            get_outcome(&fixture, write_id)
+        });
+
+        assert_eq!(outcomes, [Outcome::Applied, expected]);
+    }
+}
+
+#[test]
+fn a_record_that_release_0_3_has_deleted_hides_its_attachments() {
+    let mut fixture = Fixture::create_online();
+    fixture.read_record("unwritten").unwrap();
+    fixture.submit_write("deleted", Delete, Value::Null);
+    fixture.exchange_messages();
+    fixture.seal_log();
+
+    upgrade_cache(&mut fixture);
+
+    let is_deleted = |id| fixture.client.is_record_deleted(&mut fixture.storage, &create_key(id));
+    assert_eq!(["unwritten", "deleted"].map(is_deleted), [Ok(false), Ok(true)]);
 }
 
 #[test]
