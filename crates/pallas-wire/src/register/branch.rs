@@ -224,8 +224,34 @@ impl RegisterValue {
         let (own, others) = (self.list_epoch_starts(), other.list_epoch_starts());
         // The epochs before a shared one are shared too, although a truncated history no longer lists them.
         let last_shared_epoch = own.iter().filter(|start| others.contains(start)).map(|start| start.epoch).max();
+        let ends = self.find_shared_branch_end(other).zip(other.find_shared_branch_end(self));
+        let last_shared_epoch = last_shared_epoch.max(ends.map(|(own_end, other_end)| own_end.0.min(other_end.0)));
+        // An epoch that the longer history no longer lists has kept every write that was sealed before it.
+        let unlisted_bound = ends.and_then(|(own_end, other_end)| {
+            let longer_history = if own_end > other_end { &self.epoch_history } else { &other.epoch_history };
+            let is_truncated = longer_history.first().map(|start| start.epoch) > last_shared_epoch;
+            (is_truncated && own_end.0 != other_end.0).then_some(own_end.min(other_end).1)
+        });
         let unshared = own.iter().chain(&others).filter(|start| Some(start.epoch) > last_shared_epoch);
-        unshared.map(|start| start.restore_point).min().unwrap_or_default()
+        unshared.map(|start| start.restore_point).chain(unlisted_bound).min().unwrap_or_default()
+    }
+
+    /// Returns the last epoch and sealed position of this log in the last branch that the log of `other` also continues.
+    fn find_shared_branch_end(&self, other: &Self) -> Option<(Epoch, WritePosition)> {
+        let pairs = self.loss_reports.iter().zip(&other.loss_reports);
+        let (shared_orders, own_orders) =
+            self.loss_reports.split_at(pairs.take_while(|(own, other)| own == other).count());
+        if own_orders.is_empty() {
+            return Some((self.version().epoch, self.archive.sealed.write));
+        }
+        let branch = shared_orders.last().map_or(0, |report| report.epoch.branch());
+        // Of the states without lost stripes, only an ancestor has an archive. An inherited one has a lower fork position.
+        let bases = self.branches.iter().filter(|base| {
+            (base.has_lost_stripes() || base.is_base() && base.archive.sealed.write == WritePosition(0))
+                && base.fork_position >= base.archive.sealed.write
+                && base.version.epoch.branch() == branch
+        });
+        bases.map(|base| (base.version.epoch, base.fork_position)).min()
     }
 
     fn list_epoch_starts(&self) -> Vec<EpochStart> {
@@ -242,4 +268,60 @@ pub struct LostStripes {
     pub hashes: BTreeSet<Hash>,
     /// The positions of the segments that contain those stripes.
     pub segment_ranges: Vec<RangeInclusive<WritePosition>>,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::register::{LossReport, Membership};
+
+    /// Starts the next epoch of `value` in `generation`, and keeps only 32 in its history.
+    fn start_epoch(value: &mut RegisterValue, generation: u16, restore_point: u64) {
+        let epoch = Epoch { generation, number: value.version().epoch.number + 1 };
+        let restore_point = WritePosition(restore_point);
+        if generation != value.version().epoch.generation {
+            value.branches.push(Branch::from_base(value, &LostStripes::default()));
+            let (excluded_devices, incomplete_ranges, quarantined_extents) = Default::default();
+            value.loss_reports.push(LossReport {
+                epoch,
+                excluded_devices,
+                restore_point,
+                incomplete_ranges,
+                quarantined_extents,
+            });
+        }
+        value.membership.version = Version { epoch, counter: 1 };
+        value.epoch_history.push(EpochStart { epoch, restore_point });
+        value.epoch_history.drain(..value.epoch_history.len().saturating_sub(32));
+    }
+
+    #[test]
+    fn truncated_epoch_histories_keep_the_fork_position() {
+        // The base has sealed position 20, and the order has restored its tail up to position 30.
+        for (own_restart_count, other_restart_count, other_restore_point, expected) in
+            [(2, 0, 0, 30), (40, 0, 0, 30), (40, 2, 35, 30), (40, 2, 25, 25), (0, 40, 25, 20), (40, 40, 25, 20)]
+        {
+            for generation in [0, 1] {
+                let (genesis, version, voter_sets, revocations, format_level) = Default::default();
+                let mut other =
+                    RegisterValue::from_genesis(Membership { genesis, version, voter_sets, revocations, format_level });
+                for (generation, restore_point) in [(0, 0), (generation, 5), (generation, 10)] {
+                    start_epoch(&mut other, generation, restore_point);
+                }
+                other.archive.sealed.write = WritePosition(20);
+                let mut own = other.clone();
+                (0..=own_restart_count).for_each(|index| start_epoch(&mut own, 2, 30 + index));
+                (0..other_restart_count)
+                    .for_each(|index| start_epoch(&mut other, generation, other_restore_point + index));
+
+                let actual = [own.find_fork_position(&other), other.find_fork_position(&own)];
+
+                assert_eq!(
+                    actual,
+                    [WritePosition(expected); 2],
+                    "restarts: {own_restart_count}, {other_restart_count}"
+                );
+            }
+        }
+    }
 }
