@@ -19,6 +19,8 @@ crate::define_byte_id!(
 impl ProducerId {
     /// The first bytes of an id that names its store. Before 0.4.0, all bytes were random.
     const STORE_MARKER: [u8; 2] = [0x5a, 0xd4];
+    /// The first index of an import, which has no outbox.
+    const IMPORT_INDEX: u64 = 0xff_ffff;
 
     /// Returns an id that names the store `store_tag`, and keeps the last 7 bytes of this one.
     pub fn with_store_tag(mut self, store_tag: [u8; 3]) -> Self {
@@ -35,6 +37,17 @@ impl ProducerId {
 
     pub fn get_first_index(self) -> u64 {
         u32::from_be_bytes([0, self.0[5], self.0[6], self.0[7]]).into()
+    }
+
+    /// Returns an id for an import. With a store tag, none of its writes counts as that of a device with the same name.
+    pub fn create_for_import(random_bytes: [u8; 12]) -> Self {
+        let id = Self(random_bytes);
+        id.with_store_tag(id.get_store_tag()).with_first_index(Self::IMPORT_INDEX)
+    }
+
+    /// Returns false for an import before 0.4.0.
+    pub fn is_import(self) -> bool {
+        self.has_store_tag() && self.get_first_index() == Self::IMPORT_INDEX
     }
 
     /// Returns random bytes that distinguish the producers of one store.

@@ -1,7 +1,7 @@
 //! The age of a log entry. Any one clock may be wrong by years, and an erasure cannot be undone (rule E6).
 
-use std::collections::BTreeMap;
-use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,8 +20,12 @@ const WINDOW_POSITION_COUNT: u64 = 200;
 /// The clock of an author, or of the server, counts only beside those of this many other devices.
 const MIN_OTHER_CLOCK_COUNT: usize = 2;
 
-/// The time of one write of each device.
-type DeviceTimes = BTreeMap<Arc<str>, i64>;
+struct Window {
+    /// The last position.
+    end: u64,
+    /// The first write of each device and producer.
+    first_entries: Vec<LogEntry>,
+}
 
 /// What an erasure by age depends on besides the log's entries.
 #[derive(Clone, Copy, Debug, Default)]
@@ -47,8 +51,8 @@ pub(super) struct Clocks<'a, S: ?Sized> {
     context: AgeContext,
     /// The last entry of each device that has written recently.
     last_entries: BTreeMap<Arc<str>, LogEntry>,
-    /// The first times in the windows that have been read, by the position that each follows.
-    windows: BTreeMap<u64, DeviceTimes>,
+    /// The results of [`Self::read_next_window`], by `start`.
+    windows: BTreeMap<u64, Rc<Window>>,
 }
 
 impl<'a, S: QuerySource + ?Sized> Clocks<'a, S> {
@@ -89,33 +93,65 @@ impl<'a, S: QuerySource + ?Sized> Clocks<'a, S> {
     /// clock may be behind, and an earlier write of another device does not show how much time has passed after it.
     fn find_latest_time_ms(&mut self, entry: &LogEntry) -> Result<Option<i64>, S::Error> {
         let mut after = entry.position.0.next_multiple_of(WINDOW_POSITION_COUNT);
-        let mut times = read_first_times(self.log, entry.position.0, after - entry.position.0)?;
-        loop {
-            times.remove(&entry.device);
-            if times.len() >= MIN_OTHER_CLOCK_COUNT {
-                let times = sort_times(times.into_values());
-                return Ok(Some(times[times.len() / 2].max(entry.time_ms)));
-            }
+        let mut witnesses = Vec::new();
+        add_witnesses(
+            &mut witnesses,
+            entry,
+            &read_first_entries(self.log, entry.position.0, after - entry.position.0)?,
+        );
+        while witnesses.len() < MIN_OTHER_CLOCK_COUNT {
             if after >= self.log.get_last_position().0 {
                 return Ok(None);
             }
-            let window = match self.windows.entry(after) {
-                Entry::Occupied(window) => window.into_mut(),
-                Entry::Vacant(window) => window.insert(read_first_times(self.log, after, WINDOW_POSITION_COUNT)?),
-            };
-            times = window.clone().into_iter().chain(times).collect();
-            after += WINDOW_POSITION_COUNT;
+            let window = self.read_next_window(after)?;
+            add_witnesses(&mut witnesses, entry, &window.first_entries);
+            after = window.end;
+        }
+        let times = sort_times(witnesses.iter().map(|witness| witness.time_ms));
+        Ok(Some(times[times.len() / 2].max(entry.time_ms)))
+    }
+
+    /// Returns the first window after position `start` that has a write of a device, or else the last one.
+    fn read_next_window(&mut self, start: u64) -> Result<Rc<Window>, S::Error> {
+        let mut after = start;
+        let window = loop {
+            if let Some(window) = self.windows.get(&after) {
+                break window.clone();
+            }
+            let first_entries = read_first_entries(self.log, after, WINDOW_POSITION_COUNT)?;
+            let end = after + WINDOW_POSITION_COUNT;
+            if !first_entries.is_empty() || end >= self.log.get_last_position().0 {
+                break Rc::new(Window { end, first_entries });
+            }
+            after = end;
+        };
+        let starts = (start..=after).step_by(WINDOW_POSITION_COUNT as usize);
+        self.windows.extend(starts.map(|position| (position, window.clone())));
+        Ok(window)
+    }
+}
+
+/// Adds each of `candidates` that shares neither its device nor its producer with `entry` or with one of `witnesses`.
+/// An import before 0.4.0 is recognisable only by its one producer for all authors.
+fn add_witnesses(witnesses: &mut Vec<LogEntry>, entry: &LogEntry, candidates: &[LogEntry]) {
+    for candidate in candidates {
+        let is_independent = |other: &LogEntry| {
+            other.device != candidate.device && other.write_id.producer != candidate.write_id.producer
+        };
+        if witnesses.iter().chain([entry]).all(is_independent) {
+            witnesses.push(candidate.clone());
         }
     }
 }
 
-/// Returns the time of each device's first write at the `count` positions after `after`.
-fn read_first_times<S: QuerySource + ?Sized>(log: &S, after: u64, count: u64) -> Result<DeviceTimes, S::Error> {
-    let entries = read_device_entries(log, WritePosition(after), count)?;
-    Ok(entries.into_iter().rev().map(|entry| (entry.device, entry.time_ms)).collect())
+/// Returns the first write of each device and producer at the `count` positions after `after`.
+fn read_first_entries<S: QuerySource + ?Sized>(log: &S, after: u64, count: u64) -> Result<Vec<LogEntry>, S::Error> {
+    let (mut entries, mut authors) = (read_device_entries(log, WritePosition(after), count)?, BTreeSet::new());
+    entries.retain(|entry| authors.insert((entry.device.clone(), entry.write_id.producer)));
+    Ok(entries)
 }
 
-/// Omits the writes that carry the server's clock.
+/// Omits the writes that carry the server's clock, or a time from an imported file.
 fn read_device_entries<S: QuerySource + ?Sized>(
     log: &S,
     after: WritePosition,
@@ -123,6 +159,7 @@ fn read_device_entries<S: QuerySource + ?Sized>(
 ) -> Result<Vec<LogEntry>, S::Error> {
     let is_from_server = |entry: &LogEntry| {
         matches!(&*entry.key.collection, ERASURE_COLLECTION | ENROLMENT_COLLECTION)
+            || entry.write_id.producer.is_import()
             || &*entry.device == IMPORT_DEVICE_NAME
             || &*entry.device == super::SERVER_AUTHOR
     };

@@ -64,6 +64,28 @@ fn an_attachment_that_is_saved_after_the_deletion_of_its_record_is_deleted_from_
     assert_eq!(count_old_attachments(&log, log.get_age_context()), (1, 0));
 }
 
+#[test]
+fn an_imported_deletion_is_as_old_as_its_import() {
+    let chunk_producers = [1, 2, 3].map(|byte| ProducerId::create_for_import([byte; 12]));
+    for (release, producers) in [("0.4", chunk_producers), ("0.3", [ProducerId([1; 12]); 3])] {
+        let mut log = TestLog { day: 5, ..TestLog::default() };
+        log.save_patient("new");
+        log.day = 0;
+        let deletion = vec![Change::new(create_key("1"), Operation::Delete, "")];
+        let writes = [("ana", deletion), ("ben", create_visit()), ("eva", create_visit())];
+        for (((device, changes), producer), sequence) in writes.into_iter().zip(producers).zip(1..) {
+            log.save_write(device, WriteId { producer, sequence }, changes);
+        }
+        (4..700)
+            .for_each(|sequence| log.save_write("eva", WriteId { producer: producers[2], sequence }, create_visit()));
+
+        for (day, expected) in [(100, (0, 0)), (190, (1, 0))] {
+            save_visits(&mut log, day, &["ana", "ben", "eva"]);
+            assert_eq!(count_old_attachments(&log, log.get_age_context()), expected, "release {release}, day {day}");
+        }
+    }
+}
+
 /// Returns a log on day 40 with an unfinished upload of day 0. `get_next_id` identifies the next write of its author's name.
 fn create_upload(is_imported: bool, get_next_id: impl Fn(WriteId) -> WriteId) -> TestLog {
     let (mut log, [chunk, progress, _]) = (TestLog::default(), create_photo_changes("unfinished"));

@@ -171,8 +171,7 @@ fn convert_updates(client: &mut AdminClient, rows: &mut [(Action, Row)]) -> Resu
 /// Stages the `rows` whose action is a write, and marks those that the server refuses as erased.
 fn stage_rows<'a>(client: &mut AdminClient, rows: impl Iterator<Item = &'a mut (Action, Row)>) -> Result<()> {
     let default_origin = (Arc::from(IMPORT_DEVICE_NAME), jiff::Timestamp::now().as_millisecond());
-    // With a store tag, no imported write counts as that of a local device with the same name.
-    let producer = ProducerId(rand::random()).with_store_tag(rand::random());
+    let producer = ProducerId::create_for_import(rand::random());
     let mut rows = rows.filter(|(action, _)| action.is_write()).zip(1..).peekable();
     while rows.peek().is_some() {
         let (mut writes, mut actions, mut byte_count) = (Vec::new(), Vec::new(), 0);
