@@ -79,6 +79,12 @@ pub fn create_descriptor_prefix(collection: &str, id: &str) -> String {
     format!("{collection}\0{}/", &Hash::compute(id.as_bytes()).to_string()[..32])
 }
 
+/// Returns the part of a descriptor's id that [`create_descriptor_prefix`] has made.
+pub fn get_descriptor_prefix(key: &RecordKey) -> Option<&str> {
+    let start = key.id.find('\0').filter(|_| key.collection == ATTACHMENT_COLLECTION)?;
+    Some(&key.id[..=start + key.id[start..].find('/')?])
+}
+
 pub fn is_progress_key(key: &RecordKey) -> bool {
     key.collection == CHUNK_COLLECTION && get_progress_id(key) == key.id
 }

@@ -3,7 +3,7 @@
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-use pallas_codec::entry::WritePosition;
+use pallas_codec::entry::{Operation, WritePosition};
 use pallas_server_core::merge_policy::MergePolicy;
 use pallas_wire::collection::is_portable_collection;
 use pallas_wire::erasure::WriteFilter;
@@ -69,7 +69,10 @@ impl Importer {
             // Only a value that is still in the log shows that a file was made after an erasure (rule E4).
             let mut is_known = true;
             for change in admitted.write.changes.iter().filter(|change| load.erasures.find_erasure(change).is_some()) {
-                is_known &= is_value_logged(&self.store, change)?;
+                // An exported deletion that precedes the erasure has deleted a saved attachment, whose key has a marker.
+                let is_later_deletion =
+                    change.operation == Operation::Delete && load.erasures.index.find_erasure(&change.key).is_none();
+                is_known &= is_later_deletion || is_value_logged(&self.store, change)?;
             }
             if load.erasures.filter_write(&mut admitted, |_, _| is_known) {
                 skipped_indexes.push(index);

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use pallas_codec::entry::{LogEntry, Operation, RecordKey, WriteId, WritePosition};
 
 use super::marker::{BranchPosition, ErasureMarker, hash_key};
+use crate::attachment::get_descriptor_prefix;
 use crate::ids::is_same_branch;
 
 /// The write that logged a marker.
@@ -44,6 +45,8 @@ pub struct ErasureIndex {
     erasures: Arc<BTreeMap<u64, Arc<Erasure>>>,
     /// The position of each entry that is erased alone, with that of its marker.
     erased_entries: Arc<BTreeMap<WritePosition, WritePosition>>,
+    /// The [`ErasureMarker::owner_digests`] of all markers.
+    owner_digests: Arc<BTreeMap<u64, u64>>,
 }
 
 impl ErasureIndex {
@@ -66,6 +69,9 @@ impl ErasureIndex {
         let erasure =
             Arc::new(Erasure { position, write_id, time_ms, logs_backlogs, origins, equivalents: Vec::new() });
         let parse_digest = |digest: &String| u64::from_str_radix(digest, 16).ok();
+        for (prefix, owner) in &marker.owner_digests {
+            Arc::make_mut(&mut self.owner_digests).extend(parse_digest(prefix).zip(parse_digest(owner)));
+        }
         let erasures = Arc::make_mut(&mut self.erasures);
         erasures.extend(marker.key_digests.iter().filter_map(parse_digest).map(|digest| (digest, erasure.clone())));
         for digest in marker.retained_digests.iter().filter_map(parse_digest) {
@@ -87,6 +93,12 @@ impl ErasureIndex {
 
     pub fn find_erasure(&self, key: &RecordKey) -> Option<&Erasure> {
         if self.is_empty() { None } else { self.erasures.get(&hash_key(key)).map(Arc::as_ref) }
+    }
+
+    /// Returns the newest erasure of the record that the descriptor `key` belongs to.
+    pub fn find_owner_erasure(&self, key: &RecordKey) -> Option<&Erasure> {
+        let prefix = RecordKey { id: get_descriptor_prefix(key)?.into(), collection: key.collection.clone() };
+        self.erasures.get(self.owner_digests.get(&hash_key(&prefix))?).map(Arc::as_ref)
     }
 
     /// Returns whether the entry of `key` at `position` is erased, or the state with that version.

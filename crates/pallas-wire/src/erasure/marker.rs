@@ -1,10 +1,13 @@
 //! The record of an erasure in the log (rule E1).
 
+use std::collections::BTreeMap;
+
 use pallas_codec::entry::{Operation, RecordKey, WritePosition};
 use pallas_codec::hash::Hash;
 use serde::{Deserialize, Serialize};
 
-use crate::collection::ERASURE_COLLECTION;
+use crate::attachment::create_descriptor_prefix;
+use crate::collection::{ATTACHMENT_COLLECTION, ERASURE_COLLECTION, is_reserved_collection};
 use crate::ids::{BranchId, create_branch_id, get_branch_label, get_branch_tag};
 use crate::write::{Change, Write};
 
@@ -31,6 +34,9 @@ pub struct ErasureMarker {
     /// Whether the server that created the marker logs the backlogs that precede it (rule E4), as releases from 0.4 do.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub logs_backlogs: bool,
+    /// The digest of each record, by that of its descriptors' prefix. The deletion of a descriptor has only that prefix.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub owner_digests: BTreeMap<String, String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -91,7 +97,8 @@ impl From<BranchPosition> for UntaggedPosition {
 impl ErasureMarker {
     /// Returns a marker that erases nothing.
     pub fn new(reason: ErasureReason) -> Self {
-        let (key_digests, origins, retained_digests, erased_positions, listed_uploads) = Default::default();
+        let (key_digests, origins, retained_digests, erased_positions, listed_uploads, owner_digests) =
+            Default::default();
         Self {
             reason,
             key_digests,
@@ -101,12 +108,20 @@ impl ErasureMarker {
             erased_positions,
             listed_uploads,
             logs_backlogs: true,
+            owner_digests,
         }
     }
 
     /// Returns the changes of the write that erases `keys`.
     pub fn create_changes(marker_id: String, reason: ErasureReason, keys: &[RecordKey]) -> Vec<Change> {
-        let marker = Self { key_digests: keys.iter().map(compute_key_digest).collect(), ..Self::new(reason) };
+        let create_owner_entry = |key: &RecordKey| {
+            let id = create_descriptor_prefix(&key.collection, &key.id);
+            (compute_key_digest(&RecordKey { collection: ATTACHMENT_COLLECTION.into(), id }), compute_key_digest(key))
+        };
+        let records = keys.iter().filter(|key| !is_reserved_collection(&key.collection));
+        let owner_digests = records.map(create_owner_entry).collect();
+        let marker =
+            Self { key_digests: keys.iter().map(compute_key_digest).collect(), owner_digests, ..Self::new(reason) };
         let marker_key = RecordKey { collection: ERASURE_COLLECTION.into(), id: marker_id };
         let deletions = keys.iter().map(|key| Change::new(key.clone(), Operation::Delete, ""));
         deletions.chain([Change::new(marker_key, Operation::Put, marker.encode())]).collect()

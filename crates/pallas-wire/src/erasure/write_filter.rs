@@ -21,14 +21,14 @@ impl WriteFilter {
         Self { index, filtered_uploads: BTreeSet::new() }
     }
 
-    /// Returns the newest erasure of the record that `change` edits, or to which it adds an attachment.
+    /// Returns the newest erasure of the record that `change` edits, or whose attachment it adds or deletes.
     pub fn find_erasure(&self, change: &Change) -> Option<&Erasure> {
         if self.index.is_empty() {
             return None;
         }
         match Attachment::parse(&change.key, &change.value) {
             Some(attachment) => self.index.find_erasure(&attachment.key.create_record_key()),
-            None => self.index.find_erasure(&change.key),
+            None => self.index.find_owner_erasure(&change.key).or_else(|| self.index.find_erasure(&change.key)),
         }
     }
 
@@ -85,4 +85,41 @@ fn find_progress_key(change: &Change) -> Option<RecordKey> {
         return Some(RecordKey { collection: CHUNK_COLLECTION.into(), id: get_progress_id(&change.key).into() });
     }
     Attachment::parse(&change.key, &change.value).map(|attachment| attachment.create_progress_key())
+}
+
+#[cfg(test)]
+mod tests {
+    use pallas_codec::entry::{ProducerId, WriteId};
+
+    use super::*;
+    use crate::attachment::AttachmentKey;
+    use crate::erasure::{ErasureMarker, ErasureReason};
+    use crate::record::append_writes;
+    use crate::write::Write;
+
+    #[test]
+    fn a_deletion_of_an_attachment_of_an_erased_record_needs_knowledge_of_the_marker() {
+        let create_write = |changes| {
+            let id = WriteId { producer: ProducerId([1; 12]), sequence: 1 };
+            AdmittedWrite::new(Write { id, previous_producer_write: None, time_ms: 0, changes }, "ana".into())
+        };
+        let (mut log, key) = (Vec::new(), RecordKey { collection: "patients".into(), id: "1".into() });
+        append_writes(
+            &mut log,
+            &[create_write(ErasureMarker::create_changes("1".into(), ErasureReason::Record, &[key]))],
+        );
+        let mut filter = WriteFilter::new(log.iter().collect());
+
+        for (collection, id, name, is_known, expected) in [
+            ("patients", "1", "photo", false, true),
+            ("patients", "1", "scans/chest", false, true),
+            ("patients", "1", "photo", true, false),
+            ("patients", "2", "photo", false, false),
+            ("visits", "1", "photo", false, false),
+        ] {
+            let key = AttachmentKey::new(collection, id, name);
+            let mut deletion = create_write(vec![Change::new(key.create_descriptor_key(), Operation::Delete, "")]);
+            assert_eq!(filter.filter_write(&mut deletion, |_, _| is_known), expected, "{key:?}, is_known: {is_known}");
+        }
+    }
 }
