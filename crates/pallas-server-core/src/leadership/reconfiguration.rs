@@ -420,7 +420,7 @@ impl Leadership {
         }
         match (&mut self.phase, context.sessions.get(&connection)) {
             (Phase::Serving(service), _) if is_revoked => service.revoke_connection(connection),
-            (Phase::Serving(service), Some(session)) => service.record_enrolment(&session.peer),
+            (Phase::Serving(service), Some(session)) => service.record_enrolment(&session.peer, member.device_key),
             _ => {}
         }
     }

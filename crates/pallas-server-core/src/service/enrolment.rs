@@ -57,13 +57,24 @@ impl Enrolments {
         claim.or_else(|| check_binding(Binding::Salvaged)).or_else(|| check_binding(Binding::First))
     }
 
-    /// Gives the invitation of `peer` to its key if it is unused, and returns the writes that record this.
-    pub fn claim_invitation(&mut self, producers: &ProducerTable, peer: &Peer) -> Option<[AdmittedWrite; 2]> {
+    /// Gives the invitation of `peer` to its key if it is unused, and returns the writes that record this. They name the
+    /// `member_key` of its store, which links the invitations of one device.
+    pub fn claim_invitation(
+        &mut self,
+        producers: &ProducerTable,
+        peer: &Peer,
+        member_key: PublicKey,
+    ) -> Option<[AdmittedWrite; 2]> {
         let invitation = peer.invitation.filter(|invitation| {
             !self.claims.contains_key(invitation) && !Binding::First.is_logged(producers, &[*invitation])
         })?;
         self.claims.insert(invitation, peer.key);
-        Some(Binding::First.create_writes(invitation, peer.key, &peer.name))
+        Some(Binding::First.create_writes(
+            invitation,
+            peer.key,
+            &peer.name,
+            Some(member_key).filter(|&key| key != peer.key),
+        ))
     }
 
     /// If `salvaged` binds an invitation that another key has taken here, gives it back to the key of `salvaged`. Returns
@@ -80,7 +91,7 @@ impl Enrolments {
         }
         self.claims.insert(invitation, key);
         self.has_new_owner = true;
-        Some(Binding::Salvaged.create_writes(invitation, key, &salvaged.device))
+        Some(Binding::Salvaged.create_writes(invitation, key, &salvaged.device, None))
     }
 }
 
@@ -90,8 +101,14 @@ impl Binding {
     }
 
     /// The key's write comes first, so that a tail cut between the two cannot lock the owner out.
-    fn create_writes(self, invitation: PublicKey, key: PublicKey, name: &Arc<str>) -> [AdmittedWrite; 2] {
-        [self.create_write(&[invitation, key], name), self.create_write(&[invitation], name)]
+    fn create_writes(
+        self,
+        invitation: PublicKey,
+        key: PublicKey,
+        name: &Arc<str>,
+        member_key: Option<PublicKey>,
+    ) -> [AdmittedWrite; 2] {
+        [self.create_write(&[invitation, key], name, member_key), self.create_write(&[invitation], name, None)]
     }
 
     fn get_prefix(self) -> &'static str {
@@ -107,12 +124,16 @@ impl Binding {
         WriteId { producer, sequence: 1 }
     }
 
-    fn create_write(self, keys: &[PublicKey], name: &Arc<str>) -> AdmittedWrite {
+    fn create_write(self, keys: &[PublicKey], name: &Arc<str>, member_key: Option<PublicKey>) -> AdmittedWrite {
+        let mut value = serde_json::json!({"name": name});
+        if let Some(key) = member_key {
+            value["member_key"] = key.to_string().into();
+        }
         let record_id = self.get_prefix().to_owned() + &Vec::from_iter(keys.iter().map(PublicKey::to_string)).join("/");
         let change = Change {
             key: RecordKey { collection: ENROLMENT_COLLECTION.to_owned(), id: record_id },
             operation: Operation::Put,
-            value: serde_json::json!({"name": name}).to_string().into(),
+            value: value.to_string().into(),
             if_version: None,
             read_version: None,
         };

@@ -248,8 +248,8 @@ impl Service {
     }
 
     /// Logs that `peer` has used its invitation, unless the log says so already.
-    pub fn record_enrolment(&mut self, peer: &Peer) {
-        if let Some(writes) = self.admission.enrolments.claim_invitation(&self.admission.producers, peer) {
+    pub fn record_enrolment(&mut self, peer: &Peer, member_key: PublicKey) {
+        if let Some(writes) = self.admission.enrolments.claim_invitation(&self.admission.producers, peer, member_key) {
             self.admission.push_recovered(Source::Enrolment, writes.into());
         }
     }

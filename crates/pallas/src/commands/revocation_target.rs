@@ -23,6 +23,8 @@ struct KnownKey {
     /// Whether the fleet key has issued it to a device, at an unknown time.
     is_issued_device: bool,
     enrolment_position: Option<WritePosition>,
+    /// For the key of a used invitation, the first key of the store that has used it.
+    member_key: Option<PublicKey>,
     /// Present if the server lists a device under this key.
     is_online: Option<bool>,
 }
@@ -38,7 +40,8 @@ pub struct KnownKeys {
 }
 
 impl KnownKeys {
-    /// Of the devices that `server` lists, it loads only those with the name or the key `target`, and their namesakes.
+    /// Of the devices that `server` lists, it loads only those with the name or the key `target`, their namesakes and
+    /// their copies.
     pub fn load(target: &str, authority: Option<&Authority>, server: Option<&mut AdminClient>) -> anyhow::Result<Self> {
         let mut known = Self::default();
         for subject in authority.map(Authority::list_issued).transpose()?.unwrap_or_default() {
@@ -55,15 +58,21 @@ impl KnownKeys {
         if status.state == ServerState::Serving
             || target_key.is_none() && devices.iter().any(|device| !device.is_online)
         {
-            for Enrolment { name, invitation_key, device_key, position } in list_enrolments(server)? {
+            for Enrolment { name, invitation_key, device_key, member_key, position } in list_enrolments(server)? {
                 known.keys.remove(&invitation_key);
                 known.device_keys.insert(invitation_key, device_key);
                 let entry = known.insert_key(device_key, name, "device".to_owned());
                 (entry.is_revoked, entry.enrolment_position) = (is_revoked(&invitation_key), Some(position));
+                entry.member_key = Some(member_key);
             }
         }
         if let Some(device_key) = target_key.and_then(|key| known.device_keys.get(&key)) {
             devices = server.find_devices(&device_key.to_string())?;
+        }
+        // A copy of a store may use one of its former keys.
+        let listed_keys = Vec::from_iter(devices.iter().filter_map(|device| parse_key(&device.key)));
+        for (other, _) in listed_keys.into_iter().flat_map(|key| known.iter_store_keys(key)) {
+            devices.extend(server.find_devices(&other.to_string())?);
         }
         for device in devices {
             let Some(key) = parse_key(&device.key) else { continue };
@@ -128,11 +137,39 @@ impl KnownKeys {
         Some(format_keys(self.iter_namesakes(key))).filter(|lines| !lines.is_empty())
     }
 
+    /// Lists the unrevoked keys of the other invitations that the device listed under `key` has used before. Its data
+    /// directory still has them.
+    pub fn list_former_keys(&self, key: PublicKey) -> Vec<PublicKey> {
+        let Some(listed) = self.keys.get(&key).filter(|entry| entry.is_online.is_some()) else { return Vec::new() };
+        let is_former = |entry: &KnownKey| {
+            entry.is_online.is_none()
+                && (listed.is_online == Some(true) || entry.enrolment_position < listed.enrolment_position)
+        };
+        self.iter_store_keys(key).filter(|(_, entry)| is_former(entry)).map(|(&key, _)| key).collect()
+    }
+
+    /// Returns a line for each unrevoked key that the device listed under `key` also has, except `revoked_keys`.
+    pub fn format_store_keys(&self, key: PublicKey, revoked_keys: &[PublicKey]) -> Option<String> {
+        self.keys.get(&self.get_device_key(key))?.is_online?;
+        let valid = self.iter_store_keys(key).filter(|(other, _)| !revoked_keys.contains(other));
+        Some(format_keys(valid)).filter(|lines| !lines.is_empty())
+    }
+
+    /// Iterates over the unrevoked keys of the other invitations that the store of `key` has used.
+    fn iter_store_keys(&self, key: PublicKey) -> impl Iterator<Item = (&PublicKey, &KnownKey)> {
+        let key = self.get_device_key(key);
+        let member_key = self.keys.get(&key).and_then(|entry| entry.member_key).unwrap_or(key);
+        self.keys
+            .iter()
+            .filter(move |(other, entry)| **other != key && entry.member_key == Some(member_key) && !entry.is_revoked)
+    }
+
     /// Fails if the device of `key` may have a later key that is still valid.
     pub fn check_later_keys(&self, key: PublicKey) -> anyhow::Result<()> {
         let unlisted = self.keys.get(&self.get_device_key(key)).filter(|target| target.is_online.is_none());
         let Some(target) = unlisted else { return self.check_listing(key) };
-        let later = self.iter_namesakes(key).filter(|(_, entry)| entry.enrolment_position > target.enrolment_position);
+        let others = BTreeMap::from_iter(self.iter_namesakes(key).chain(self.iter_store_keys(key)));
+        let later = others.into_iter().filter(|(_, entry)| entry.enrolment_position > target.enrolment_position);
         let (name, lines) = (&target.name, format_keys(later));
         ensure!(lines.is_empty(), "device {name:?} still has access by a later invitation; revoke these too:{lines}");
         Ok(())
@@ -153,7 +190,7 @@ fn format_keys<'a>(keys: impl IntoIterator<Item = (&'a PublicKey, &'a KnownKey)>
     keys.into_iter().map(|(key, entry)| format!("\n  {key} ({})", entry.description)).collect()
 }
 
-fn parse_key(text: &str) -> Option<PublicKey> {
+pub fn parse_key(text: &str) -> Option<PublicKey> {
     hex::FromHex::from_hex(text).ok().map(PublicKey)
 }
 
@@ -162,6 +199,7 @@ struct Enrolment {
     name: String,
     invitation_key: PublicKey,
     device_key: PublicKey,
+    member_key: PublicKey,
     position: WritePosition,
 }
 
@@ -176,8 +214,10 @@ fn list_enrolments(server: &mut AdminClient) -> anyhow::Result<Vec<Enrolment>> {
         enrolments.extend(page.items.iter().filter_map(|record| {
             let (invitation_key, device_key) = record.id.split_once('/')?;
             let (invitation_key, device_key) = (parse_key(invitation_key)?, parse_key(device_key)?);
-            let name = serde_json::from_slice::<serde_json::Value>(&record.value).ok()?["name"].as_str()?.to_owned();
-            Some(Enrolment { name, invitation_key, device_key, position: record.version })
+            let value: serde_json::Value = serde_json::from_slice(&record.value).ok()?;
+            let name = value["name"].as_str()?.to_owned();
+            let member_key = value["member_key"].as_str().and_then(parse_key).unwrap_or(device_key);
+            Some(Enrolment { name, invitation_key, device_key, member_key, position: record.version })
         }));
         after = page.next;
         if after.is_none() {

@@ -2,14 +2,15 @@
 
 use std::path::PathBuf;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use clap::{ArgGroup, Args};
+use pallas_codec::signing::PublicKey;
 use pallas_net::document::Document;
 use pallas_server::admin::{AdminClient, AdminError};
 use pallas_wire::identity::Revocation;
 
-use super::authority::AuthorityArguments;
-use super::revocation_target::KnownKeys;
+use super::authority::{Authority, AuthorityArguments};
+use super::revocation_target::{KnownKeys, parse_key};
 
 #[derive(Args, Debug)]
 #[command(group(ArgGroup::new("destination").required(true).multiple(true)))]
@@ -56,9 +57,25 @@ impl RevokeArguments {
         if let Some(path) = &self.output {
             println!("Wrote the revocation of key {key} to {}.", path.display());
         }
-        match server {
+        match &server {
             Some(_) => println!("Key {key} is revoked. The devices hold the revocation, so it survives a rebuild."),
             None => println!("It takes effect when the site runs `pallas revoke --apply FILE --data-dir DIR`."),
+        }
+        // A name denotes a device with all its keys, and a key only itself.
+        let mut former_keys = Vec::new();
+        if let (Some(authority), Some(server), None) = (&authority, &mut server, parse_key(&target)) {
+            former_keys = known_keys.list_former_keys(key);
+            for (index, &former_key) in former_keys.iter().enumerate() {
+                revoke_former_key(authority, server, former_key).with_context(|| {
+                    let lines = String::from_iter(former_keys[index..].iter().map(|key| format!("\n  {key}")));
+                    format!("the device also has these keys; revoke them too:{lines}")
+                })?;
+            }
+        }
+        if let Some(lines) = known_keys.format_store_keys(key, &former_keys) {
+            let message = format!("the device still has access by another invitation; revoke these too:{lines}");
+            ensure!(authority.is_some() && parse_key(&target).is_some(), message);
+            eprintln!("warning: {message}");
         }
         if authority.is_none() {
             // The signer of a file has resolved the name without the site's enrolments.
@@ -69,4 +86,11 @@ impl RevokeArguments {
         }
         Ok(())
     }
+}
+
+fn revoke_former_key(authority: &Authority, server: &mut AdminClient, key: PublicKey) -> anyhow::Result<()> {
+    let revocation = authority.sign_revocation(key)?;
+    server.revoke_key(revocation.clone())?;
+    println!("Key {key}, of a former invitation of that device, is revoked too.");
+    authority.record_revocation(&revocation)
 }

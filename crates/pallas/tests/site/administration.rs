@@ -6,7 +6,7 @@ use std::process::Command;
 use serde_json::{Value, json};
 
 use crate::enrolment::{assert_blocked, invite_devices, start_invited_device};
-use crate::harness::{Site, wait_until};
+use crate::harness::{Node, Site, wait_until};
 use crate::status::read_fleet_table;
 
 const FLEET: &str = "--fleet-dir fleet --site north";
@@ -172,6 +172,34 @@ fn an_applied_revocation_of_an_invitation_names_the_later_key_of_its_device() {
     site.run_command("revoke --apply revocation.txt --data-dir primary");
     phone.start();
     assert_blocked(&phone);
+}
+
+#[test]
+fn a_renamed_device_keeps_no_access_by_a_former_invitation() {
+    let (mut site, primary, _devices) = Site::start(7);
+    invite_devices(&site, FLEET, "name\nward\nclinic\nstore\noffice\ngate\n");
+    let mut devices = ["phone", "tablet"].map(|name| site.create_device(name, ""));
+    let mut restart_device = |index: usize, invitation: &str, check: fn(&Node)| {
+        let paths = [invitation, ["phone", "tablet"][index]].map(|name| site.get_path(&format!("{name}.credential")));
+        fs::copy(&paths[0], &paths[1]).unwrap();
+        devices[index].start();
+        check(&devices[index]);
+        devices[index].kill();
+        wait_until("the device is absent", || primary.get_status()["connected_device_count"] == 7);
+    };
+    for (index, invitation) in [(0, "ward"), (0, "clinic"), (0, "store"), (1, "office"), (1, "gate")] {
+        restart_device(index, invitation, |device| drop(device.save_write("PUT", "stock/ors", &json!({}))));
+    }
+
+    site.run_command(&format!("revoke store {FLEET} --data-dir primary"));
+
+    assert_eq!(primary.get_status()["revoked_keys"].as_array().unwrap().len(), 3);
+    restart_device(0, "ward", assert_blocked);
+
+    site.run_command(&format!("revoke gate {FLEET} --output revocation.txt"));
+    site.assert_command_fails("revoke --apply revocation.txt --data-dir primary", "still has access");
+    site.run_command(&format!("revoke office {FLEET} --data-dir primary"));
+    site.run_command("revoke --apply revocation.txt --data-dir primary");
 }
 
 #[test]
