@@ -21,13 +21,18 @@ impl Replay {
         // A new origin turns a rival into a write of the branch.
         self.records.clear();
         let (incoming, mut missing) = (std::mem::take(&mut self.incoming), Vec::new());
+        let mut imports = BTreeMap::new();
         let result = incoming.iter().cloned().try_for_each(|mut salvaged| {
             if salvaged.is_unsealed() {
                 self.align_positions(run_query, &mut salvaged)?;
-                self.unsealed_writes.insert(salvaged.admitted.write.id, salvaged.admitted.clone());
             }
             self.mark_deleted_records(run_query, &mut salvaged)?;
-            self.record_write(run_query, &salvaged, &mut missing)
+            self.split_imported_changes(run_query, salvaged, &mut imports)?.iter().try_for_each(|part| {
+                if part.is_unsealed() {
+                    self.unsealed_writes.insert(part.admitted.write.id, part.admitted.clone());
+                }
+                self.record_write(run_query, part, &mut missing)
+            })
         });
         result.inspect_err(|_| self.incoming = incoming)?;
         self.queue.extend(missing);

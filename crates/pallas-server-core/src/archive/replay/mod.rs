@@ -19,6 +19,7 @@ mod erasures;
 mod groups;
 mod guards;
 mod history;
+mod imports;
 mod informed_writes;
 mod intake;
 mod markers;

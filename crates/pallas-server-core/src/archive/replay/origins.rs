@@ -119,6 +119,8 @@ pub(super) struct Origins {
     branch: BranchId,
     origins: BTreeMap<ChangeId, Origin>,
     aliases: BTreeMap<WriteId, WriteId>,
+    /// The inverse of `aliases`.
+    aliases_by_write: BTreeMap<WriteId, BTreeSet<WriteId>>,
     /// Every position of the branch up to this one is shared or has an origin.
     complete_position: WritePosition,
     /// The higher positions that have an origin.
@@ -180,7 +182,7 @@ impl Origins {
             for entry in &page.items {
                 // Without a list, its writes count as rivals.
                 let list: OriginList = serde_json::from_slice(&entry.value).unwrap_or_default();
-                self.aliases.extend(list.aliases);
+                list.aliases.into_iter().for_each(|(alias, write_id)| _ = self.store_alias(alias, write_id));
                 for (id, origin) in list.origins {
                     if self.origins.get(&id).is_none_or(|known| known.get_precision() <= origin.get_precision()) {
                         self.store_origin(id, origin);
@@ -208,9 +210,19 @@ impl Origins {
 
     /// Records that `alias` is the id of some changes of the write `write_id`.
     pub fn insert_alias(&mut self, alias: WriteId, write_id: WriteId) {
-        if self.aliases.insert(alias, self.resolve_write_id(write_id)).is_none() {
+        if self.store_alias(alias, self.resolve_write_id(write_id)) {
             self.unlogged_aliases.insert(alias);
         }
+    }
+
+    /// Returns whether `alias` is new.
+    fn store_alias(&mut self, alias: WriteId, write_id: WriteId) -> bool {
+        self.aliases_by_write.entry(write_id).or_default().insert(alias);
+        self.aliases.insert(alias, write_id).is_none()
+    }
+
+    pub fn has_alias(&self, write_id: WriteId) -> bool {
+        self.aliases_by_write.contains_key(&write_id)
     }
 
     /// `None` marks the current outcome as stale. Does nothing to a change whose outcome a sealed source has stated.
@@ -268,8 +280,7 @@ impl Origins {
 
     /// Returns `write_id` and its aliases.
     pub fn list_write_ids(&self, write_id: WriteId) -> impl Iterator<Item = WriteId> {
-        let aliases = self.aliases.iter().filter(move |(_, original)| **original == write_id);
-        std::iter::once(write_id).chain(aliases.map(|(&alias, _)| alias))
+        std::iter::once(write_id).chain(self.aliases_by_write.get(&write_id).into_iter().flatten().copied())
     }
 
     pub fn resolve_alias(&self, id: ChangeId) -> ChangeId {
