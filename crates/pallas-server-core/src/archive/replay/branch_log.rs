@@ -267,12 +267,16 @@ impl LogReader for BranchLog<'_> {
     }
 
     fn find_conflict(&self, position: WritePosition) -> Result<Option<LogEntry>, QueryFailure> {
-        if let Some((id, &Origin { outcome, .. })) = self.replay.origins.find_conflict(position) {
+        if let Some((id, &Origin { outcome, .. })) = self.replay.origins.find_possible_conflict(position) {
             let entry = match self.pushed_entries.get(&id) {
                 Some(entry) => Some(entry.clone()),
                 None => self.replay.find_logged_entry(self.run_query, id)?,
             };
-            return Ok(entry.map(|entry| LogEntry { position, outcome, ..entry }));
+            // An evaluation without the erased values can miss a conflict that the author of its resolution has seen.
+            let is_conflict = |entry: &LogEntry| {
+                outcome != Outcome::Applied || self.replay.erasures.index.find_erasure(&entry.key).is_some()
+            };
+            return Ok(entry.filter(is_conflict).map(|entry| LogEntry { position, outcome, ..entry }));
         }
         let entry = if position <= self.replay.fork.position { find_entry(self.run_query, position)? } else { None };
         Ok(entry.filter(|entry| entry.outcome != Outcome::Applied))

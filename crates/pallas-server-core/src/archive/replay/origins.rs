@@ -301,9 +301,14 @@ impl Origins {
 
     /// Returns the change at `position` of the branch, unless its outcome was `applied`.
     pub fn find_conflict(&self, position: WritePosition) -> Option<(ChangeId, &Origin)> {
+        self.find_possible_conflict(position).filter(|(_, origin)| origin.outcome != Outcome::Applied)
+    }
+
+    /// Returns the change at `position` of the branch, unless each evaluation has given it the outcome `applied`.
+    pub fn find_possible_conflict(&self, position: WritePosition) -> Option<(ChangeId, &Origin)> {
         let id = *self.conflicts.get(&position)?;
         let origin = &self.origins[&id];
-        (origin.outcome != Outcome::Applied && origin.rank == Rank::from_position(position)).then_some((id, origin))
+        (origin.rank == Rank::from_position(position)).then_some((id, origin))
     }
 
     pub fn find_marker_rank(&self, write_id: WriteId) -> Option<Rank> {

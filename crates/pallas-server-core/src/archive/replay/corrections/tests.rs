@@ -560,3 +560,21 @@ fn an_edit_that_is_logged_again_is_evaluated_with_its_value() {
     assert_eq!(list_conflicts(&site.branch).len(), 1);
     site.assert_log_matches_branch();
 }
+
+#[test]
+fn a_batch_that_resolves_an_overwrite_keeps_its_effect_after_the_erasure_of_that_record() {
+    let mut site = Site::with_count(0);
+    site.save_in_branch("ana", vec![create_change("3", Put, "{}")]);
+    let stripes = site.read_stripes();
+    let mut batches = vec![site.save_in_branch("ana", vec![create_change("1", Put, r#"{"a":1}"#)])];
+    let overwrite = Change { read_version: Some(WritePosition(1)), ..create_change("1", Patch, r#"{"a":2}"#) };
+    batches.push(site.save_in_branch("ben", vec![overwrite]));
+    let resolution = Change::new(create_resolution_key(site.branch.get_position()), Put, "{}");
+    batches.push(site.save_in_branch("ben", vec![resolution, create_change("2", Put, "{}")]));
+    site.salvage_source(batches);
+    site.log.erase_patient();
+
+    site.salvage_source(stripes);
+
+    assert!(site.log.read_value(create_key("2")).is_some());
+}
