@@ -69,6 +69,11 @@ fn a_repeated_salvage_logs_no_further_resolution() {
     assert_eq!(list_failed_seeds([919000731]), [0; 0]);
 }
 
+#[test]
+fn a_batch_that_resolves_an_erased_conflict_keeps_its_effect() {
+    assert_eq!(list_failed_seeds([922000380, 922000581]), [0; 0]);
+}
+
 fn list_failed_seeds(seeds: impl IntoIterator<Item = u64>) -> Vec<u64> {
     let fails = |&seed: &u64| {
         let run_seed = |has_own_writes| {

@@ -267,7 +267,9 @@ impl LogReader for BranchLog<'_> {
     }
 
     fn find_conflict(&self, position: WritePosition) -> Result<Option<LogEntry>, QueryFailure> {
-        if let Some((id, &Origin { outcome, .. })) = self.replay.origins.find_possible_conflict(position) {
+        let origins = &self.replay.origins;
+        let find_change = || (position > self.replay.fork.position).then(|| origins.find_change(position))?;
+        if let Some((id, &Origin { outcome, .. })) = origins.find_conflict(position).or_else(find_change) {
             let entry = match self.pushed_entries.get(&id) {
                 Some(entry) => Some(entry.clone()),
                 None => self.replay.find_logged_entry(self.run_query, id)?,

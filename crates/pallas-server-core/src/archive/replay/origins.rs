@@ -301,14 +301,16 @@ impl Origins {
 
     /// Returns the change at `position` of the branch, unless its outcome was `applied`.
     pub fn find_conflict(&self, position: WritePosition) -> Option<(ChangeId, &Origin)> {
-        self.find_possible_conflict(position).filter(|(_, origin)| origin.outcome != Outcome::Applied)
-    }
-
-    /// Returns the change at `position` of the branch, unless each evaluation has given it the outcome `applied`.
-    pub fn find_possible_conflict(&self, position: WritePosition) -> Option<(ChangeId, &Origin)> {
         let id = *self.conflicts.get(&position)?;
         let origin = &self.origins[&id];
-        (origin.rank == Rank::from_position(position)).then_some((id, origin))
+        (origin.outcome != Outcome::Applied && origin.rank == Rank::from_position(position)).then_some((id, origin))
+    }
+
+    /// Returns the change at `position` of the branch, whatever its outcome. It scans all origins.
+    pub fn find_change(&self, position: WritePosition) -> Option<(ChangeId, &Origin)> {
+        (self.is_complete_through(position) || self.later_positions.contains(&position)).then_some(())?;
+        let mut origins = self.origins.iter().map(|(&id, origin)| (id, origin));
+        origins.find(|(_, origin)| origin.rank == Rank::from_position(position))
     }
 
     pub fn find_marker_rank(&self, write_id: WriteId) -> Option<Rank> {
