@@ -74,6 +74,12 @@ fn a_batch_that_resolves_an_erased_conflict_keeps_its_effect() {
     assert_eq!(list_failed_seeds([922000380, 922000581]), [0; 0]);
 }
 
+#[test]
+#[should_panic(expected = "known issue")]
+fn an_unsealed_overwrite_of_a_record_with_a_shared_erasure_is_listed() {
+    assert_eq!(list_failed_seeds([923000409]), [0; 0], "known issue");
+}
+
 fn list_failed_seeds(seeds: impl IntoIterator<Item = u64>) -> Vec<u64> {
     let fails = |&seed: &u64| {
         let run_seed = |has_own_writes| {
