@@ -3,7 +3,7 @@
 The README has the reproduced bugs, and [remaining-limits.md](remaining-limits.md) those that no fix can remove. Models found
 these by reading or saw them once, and none has a test.
 
-- Below format level 4, a spare can back up to its own disk. Batches that 0.3.0 logged have no checksum for a first backup.
+- Below format level 4, `pallas backup` on a spare writes into an empty mount point with a warning, and `backup_dir` into one with stray files. Batches that 0.3.0 logged have no checksum for a first backup.
 - With a phone or server before 0.4, a pending write can still hide an overwrite after a forced recovery.
 - A 0.2.0 phone's write to an erased id within 4 s of its first connection after the erasure loses its value.
 - A spare waits if other apps have filled the disks of nearly all devices. The [patch of 0.3.0](../experiments/timed-bursts/run) has a
@@ -13,26 +13,37 @@ these by reading or saw them once, and none has a test.
 - A returning voter before 0.4 whose vote a commit needs still replaces its older register value.
 - A device that took part in a forced recovery does not wait for its own saved write.
 - `salvaged_attachment_conflict` blocked once in five runs on an overloaded machine.
-- A change stream that was closed during a forced recovery skips changes, because a position names no branch. The clinic's open forms keep their versions too.
 - A subscription still stops if reads bring over 4% of the cap while the outbox is full, or a new record on a full disk.
 - A `put` whose mark is evicted never conflicts with a deletion. An upload of 0.3.0 of a multiple of 256 KiB can be published again, and the retry of any other is refused.
 - A snapshot of a running process is not detected as a copy.
 - A salvaged marker that retains a record is completed only at the end of its source. Phones before 0.4 keep their cached copy. A blind `put` over the later record is erased, also if its author saw that record in the history.
 - A record that changes during every plan can fail all its corrections.
-- A forced recovery ignores the devices' retained values if the newer root is readable but an older page is not.
 - Two orders [share a branch](bug-two-orders-share-a-branch.md) in 1 of 16 million cases, and in 1 of 254 with spares before 0.4. Full phones before 0.4 keep a dead spare's copy.
-- `check` does not see a standby's fault. A device from a rehearsal fences the real site. A drill can fill the server's disk.
+- A device from a rehearsal fences the real site. The clinic's open forms keep their versions through a forced recovery.
 - Below format level 4, an absent store that was once damaged counts as lost after a restart of the server.
 - The import of a history misses a gap that ends with 1,000 deletions of its own records.
 - A fork's later enrolment may take an invitation from its earlier owner.
+- After an update by a standby of a later epoch, `--verify` misses the loss of the earlier value with the unsealed writes.
+- `1,234.50` in a CSV export that is resaved with commas and line feeds becomes text in a new record.
+- A backlog of 0.2.0 can restore an erased record if a spare before 0.4 answers its request for a marker of 0.4, and is replaced during the upload.
+- A renamed device owns none of its unread writes from before 0.4.
+- A cached row of 0.3.0 gives a false conflict if its own edit is older than the last 10,000 receipts. If the app has read its deletion on 0.3.0, its photo stays available offline.
+- If fragments have taken the reserve for seals, a subscription that has outgrown a small disk stalls the others.
+- With a large subscription, a phone's own record was once unavailable offline just after its seal.
+- An old disk without room for the manifest blocks a rebuild, and a standby deletes no older copy.
+- If a backup is 32 server starts older than the loss, its unsealed writes count as another branch's, so an offline edit that relies on one conflicts.
+- The import of a history revives erased empty attachments. A drill passes on a deposed server with nothing sealed. A former primary's export may include discarded batches.
 
-Two known issues are regressions of 6d4a436, and no fix has been tried. That commit stays, because the bugs that it fixed froze devices and gave wrong answers.
+No fix was tried for these known issues:
 
-| Case | Cause |
+| Case | Reason |
 |---|---|
-| `oversized_subscription_stalls_others` | `is_limited_by_disk` also postpones a page of an initial load, so the partial copy is never released. Only a complete subscription should wait |
-| `recreated_record_drops_own_attachment` | `release_hidden_attachment` forgets the descriptor although a later write of the outbox creates the record again |
+| `closed_stream_skips_changes` | The same position can come from a list of either branch, and the two need different answers. It would have to name its branch, which breaks the apps that read an event's id as a number |
+| `deletion_hides_unseen_photo` | A deletion names only the version of its record, so the server cannot tell which attachments its author has seen |
+| `check_misses_standby_fault` | No message carries a standby's fault to the server |
+| `a_spare_that_lacks_the_root_names_its_holders` | The voters would need a new record with those names |
+| `a_full_site_serves_a_read_of_a_record_whose_write_waits_for_space` | An answer does not say whether it includes a write in the gap, so an overlay could apply an increment twice |
 
 Time slots settle six of the seven known seeds with hidden stations, but are [not in the product](uplink-slots.md).
 
-Gaps in the checks: the salvage comparison skips the records that an unapplied batch links to a contested one, and the simulator's rule F5 lets a correction drop an edit that a marker covers. Also, the simulator treats keyless markers as equivalent. The answers model does not check the value of `edit_position`.
+Gaps in the checks: the salvage comparison skips the records that an unapplied batch links to a contested one, so a batch that is wrongly left unapplied exempts itself, and the simulator's rule F5 lets a correction drop an edit that a marker covers. Also, the simulator treats keyless markers as equivalent. The answers model does not check the value of `edit_position`.
