@@ -1,5 +1,9 @@
 //! Attachments in rebuilds.
 
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::time::SystemTime;
+
 use serde_json::json;
 
 use crate::harness::{Node, Site, wait_for_value, wait_until};
@@ -93,6 +97,16 @@ fn a_download_continues_after_a_server_restart() {
     assert!(download.join().unwrap() == photo);
 }
 
+/// Returns the size of each stripe file of `server`, by its path and modification time.
+fn measure_stripe_versions(server: &Node) -> BTreeMap<(PathBuf, SystemTime), usize> {
+    let paths = pallas_net::files::list_directory(&server.data_directory.join("stripes")).unwrap();
+    let measure_file = |path: PathBuf| {
+        let metadata = path.metadata().ok()?;
+        Some(((path, metadata.modified().unwrap()), metadata.len() as usize))
+    };
+    paths.into_iter().filter_map(measure_file).collect()
+}
+
 #[test]
 fn an_old_disk_supplies_its_photos_after_merges() {
     let (mut site, mut primary, devices) = Site::start(7);
@@ -104,11 +118,17 @@ fn an_old_disk_supplies_its_photos_after_merges() {
         spare.get_status()["archive"]["segment_count"].as_u64() <= Some(3)
     });
     kill_and_wait_for_heartbeat_timeout(&mut spare);
+    let old_stripes = measure_stripe_versions(&primary);
 
     primary.start();
 
     let restored_bytes = get_restored_bytes(&primary);
-    assert!((4 * PHOTO_BYTES..4 * PHOTO_BYTES * 105 / 100).contains(&restored_bytes), "{restored_bytes}");
+    // `restored_bytes` includes redundant fragments, whose number depends on the devices' response times.
+    assert!(restored_bytes >= 4 * PHOTO_BYTES, "{restored_bytes}");
+    let mut written_stripes = measure_stripe_versions(&primary);
+    written_stripes.retain(|version, _| !old_stripes.contains_key(version));
+    let written_bytes: usize = written_stripes.values().sum();
+    assert!((4 * PHOTO_BYTES..4 * PHOTO_BYTES * 105 / 100).contains(&written_bytes), "{written_stripes:?}");
     assert!(devices[1].read_attachment(&format_photo_key(0)) == Some(generate_photo(PHOTO_BYTES, 0)));
 }
 
