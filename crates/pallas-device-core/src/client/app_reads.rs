@@ -7,7 +7,7 @@ use pallas_codec::entry::RecordKey;
 use pallas_wire::client_message::{ReadRefusal, SiteState};
 use pallas_wire::collection::INDEX_COLLECTION;
 use pallas_wire::index::IndexDefinition;
-use pallas_wire::query::{Query, QueryError, QueryResult};
+use pallas_wire::query::{Query, QueryAnswer, QueryError, QueryResult};
 use pallas_wire::time::Instant;
 
 use super::Client;
@@ -15,6 +15,7 @@ use super::observation::Observation;
 use super::output::create_page_basis;
 use super::reads::Purpose;
 use super::reconciliation::UnresolvedKeys;
+use crate::cache::CachedState;
 use crate::storage::{Storage, StorageError};
 use crate::{ClientError, Consistency, Event, PartialPages, Read, ReadId, ReadOutput, ReadValue};
 
@@ -124,12 +125,6 @@ impl Client {
         if is_answered {
             return Ok(());
         }
-        let error = match error {
-            ClientError::Query(QueryError::UnknownIndex(_)) => {
-                self.find_definition_error(storage, &read, None)?.unwrap_or(error)
-            }
-            error => error,
-        };
         let may_fall_back = read.consistency != Consistency::Confirmed && error.is_transient();
         let local_result = if may_fall_back { self.find_local_result(storage, &read, true)? } else { None };
         let result = self.access.check(|_| true).and(local_result.unwrap_or(Err(error)));
@@ -137,21 +132,30 @@ impl Client {
         Ok(())
     }
 
-    /// Returns the error for an index query that the server has answered by `saved_definition`, if a pending write changes that.
-    fn find_definition_error(
+    /// Returns whether `answer` used an index definition that a saved write has replaced. Fails if a pending write replaces it.
+    pub(super) fn is_definition_outdated(
         &mut self,
         storage: &mut dyn Storage,
-        read: &Read,
-        saved_definition: Option<&IndexDefinition>,
-    ) -> Result<Option<ClientError>, StorageError> {
-        let Query::Index { name, .. } = &read.query else { return Ok(None) };
+        read_id: ReadId,
+        answer: &QueryAnswer,
+    ) -> Result<bool, ClientError> {
+        let read = self.app_reads.get(&read_id).map(|app_read| &app_read.read);
+        let Some(Read { query: Query::Index { name, .. }, consistency, .. }) = read else { return Ok(false) };
+        let used_definition = match &answer.result {
+            Ok(QueryResult::Matches(_, definition)) => Some(definition),
+            Err(QueryError::UnknownIndex(_)) => None,
+            _ => return Ok(false),
+        };
         let key = RecordKey { collection: INDEX_COLLECTION.into(), id: name.clone() };
         let mut entry = self.cache.load_entry(storage, &key)?;
         self.overlay.apply_outbox(storage, &self.outbox, &mut entry)?;
         let definition = entry.state.value().and_then(|value| IndexDefinition::parse(value).ok());
-        let is_changed = entry.overlay.is_replaced && definition.as_ref() != saved_definition;
-        let create_error = if definition.is_some() { QueryError::IndexBuilding } else { QueryError::UnknownIndex };
-        Ok((is_changed && read.consistency != Consistency::Confirmed).then(|| create_error(name.clone()).into()))
+        let is_changed = entry.state != CachedState::Unknown && definition.as_ref() != used_definition;
+        if is_changed && entry.overlay.is_replaced && *consistency != Consistency::Confirmed {
+            let create_error = if definition.is_some() { QueryError::IndexBuilding } else { QueryError::UnknownIndex };
+            return Err(create_error(key.id).into());
+        }
+        Ok(is_changed && entry.snapshot.position > answer.position)
     }
 
     /// `is_final` says that the server will not answer.
@@ -223,12 +227,6 @@ impl Client {
             return self.fail_read(storage, read_id, ReadRefusal::Restoring.into());
         }
         let Some(mut app_read) = self.app_reads.remove(&read_id) else { return Ok(()) };
-        if let Some(Observation { result: QueryResult::Matches(_, definition), .. }) = &observation
-            && let Some(error) = self.find_definition_error(storage, &app_read.read, Some(definition))?
-        {
-            self.app_reads.insert(read_id, app_read);
-            return self.fail_read(storage, read_id, error);
-        }
         let transition = match (std::mem::take(&mut app_read.state), observation) {
             (ReadState::Querying, Some(observation)) => self.evaluate_answer(storage, &app_read, observation)?,
             (ReadState::Querying, None) => Transition::BackOff(None),

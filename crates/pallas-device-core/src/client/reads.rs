@@ -138,7 +138,9 @@ impl Client {
             RareState::ReadAwaitedSalvage.record();
             return Err(ReadRefusal::Restoring.into());
         }
-        if self.precedes_applied_erasure(answer.position) {
+        if self.precedes_applied_erasure(answer.position)
+            || matches!(sent.purpose, Purpose::App(read_id) if self.is_definition_outdated(storage, read_id, &answer)?)
+        {
             return Ok(None);
         }
         let included_indexes = answer.included_writes.iter().filter_map(|&id| self.outbox.producers.find_end_index(id));

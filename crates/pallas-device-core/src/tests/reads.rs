@@ -317,3 +317,25 @@ fn an_index_query_does_not_use_a_definition_that_a_pending_write_replaces() {
         assert_eq!(code, expected_code, "saved {saved_field:?}, pending {pending_field:?}");
     }
 }
+
+#[test]
+fn an_index_query_is_repeated_if_the_receipt_of_a_definition_overtakes_its_answer() {
+    let key = RecordKey { collection: INDEX_COLLECTION.into(), id: "ward".into() };
+    for (operation, value) in [(Delete, ""), (Put, r#"{"collection": "patients", "field": "bed"}"#)] {
+        let mut fixture = Fixture::create_online();
+        fixture.server.save_change(Change::new(key.clone(), operation, value));
+        fixture.server.save_change(create_change("a", Put, json!({"ward": "x"})));
+        let condition = IndexCondition::Prefix("x".into());
+        let query = Query::Index { name: "ward".into(), condition, after: None, limit: 9, order: Default::default() };
+        let read_id = fixture.start_read(query, Consistency::Available);
+        let delayed_replies = fixture.take_replies();
+        let definition = Change::new(key.clone(), Put, r#"{"collection": "patients", "field": "ward"}"#);
+        fixture.submit_changes(vec![definition]).unwrap();
+        fixture.run_round_trip();
+
+        delayed_replies.into_iter().for_each(|reply| fixture.deliver_reply(reply));
+        fixture.exchange_messages();
+
+        assert_eq!(fixture.find_result(read_id).unwrap().unwrap().position, fixture.server.get_position());
+    }
+}
