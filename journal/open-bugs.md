@@ -32,6 +32,9 @@ these by reading or saw them once, and none has a test.
 - With a large subscription, a phone's own record was once unavailable offline just after its seal.
 - An old disk without room for the manifest blocks a rebuild, and a standby deletes no older copy.
 - If a backup is 32 server starts older than the loss, its unsealed writes count as another branch's, so an offline edit that relies on one conflicts.
+- After an erasure by a server before 0.4, an offline deletion of an attachment that was never saved can remove that of a later record with the same id.
+- `revoke NAME` misses a former invitation under another name if the device was invited again before 0.4, or has a credential from `credential issue`.
+- A history that a release before 0.4 imported in three or more chunks can make a replaced attachment look old.
 - The import of a history revives erased empty attachments. A drill passes on a deposed server with nothing sealed. A former primary's export may include discarded batches.
 
 No fix was tried for these known issues:
