@@ -141,9 +141,7 @@ impl TailRecovery {
             if !self.is_unrecoverable_under_order(context, roster, &self.readers[index], next_position) {
                 return None;
             }
-            let remaining = self.readers[index..].iter().map(ExtentReader::extent);
-            self.abandoned_extents
-                .extend(remaining.map(|extent| Extent { start: extent.start.max(next_position), ..extent.clone() }));
+            self.abandoned_extents = self.list_salvage_extents();
             for local in select_chain(&self.fallback_batches, self.log.end()) {
                 self.batches.push(self.log.append_batch(local));
             }
@@ -178,6 +176,14 @@ impl TailRecovery {
             abandoned_extents,
             received_bytes: self.measure_transfer().0,
         })
+    }
+
+    /// Lists the extents after the last sealable batch, because a salvage needs all chunks of an unfinished large write.
+    fn list_salvage_extents(&self) -> Vec<Extent> {
+        let last_sealable = self.batches.iter().rfind(|batch| batch.is_sealable);
+        let start = last_sealable.map_or(self.sealed, |batch| batch.end).batch.next();
+        let extents = self.readers.iter().map(ExtentReader::extent).skip_while(|extent| !extent.contains(start));
+        extents.map(|extent| Extent { start: extent.start.max(start), ..extent.clone() }).collect()
     }
 
     fn keep_next_batch(&mut self, context: &mut Context) -> Option<()> {

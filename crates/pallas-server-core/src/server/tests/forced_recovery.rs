@@ -91,6 +91,37 @@ fn sealed_writes_and_outboxes_survive_and_returning_holders_supply_the_rest() {
 }
 
 #[test]
+fn a_large_write_is_salvaged_if_the_restore_point_is_between_its_chunks() {
+    let mut cluster = Cluster::start_site(30);
+    let (voters, holders) = (cluster.list_voters(0), cluster.list_ensemble(0));
+    let lagging = Vec::from_iter(holders.iter().copied().filter(|member| !voters.contains(member)).take(2));
+    let survivors = [split_devices(&cluster).1, lagging.clone()].concat();
+    let (author, first) = (voters[0], cluster.save_write(voters[0]));
+    cluster.run_for_seconds(1);
+    let large = create_random_write(&mut cluster, author, 1 << 20);
+    cluster.devices[author].send_request(ClientRequest::RequestCredit { bytes: large.size_bytes() as u32 });
+    cluster.devices[author].offer_write(&large);
+    let delayed_devices = lagging.clone();
+    cluster.delay_requests(move |link, request| {
+        let AcceptorRequest::Append { fragments, .. } = request else { return false };
+        delayed_devices.contains(&link.device) && fragments.iter().any(|fragment| fragment.position.0 > 10)
+    });
+    let concurrent = cluster.save_write(voters[1]);
+    let last = cluster.save_write(author);
+    cluster.isolate_server(0);
+    cluster.release_requests();
+    assert!(lagging.iter().all(|&device| cluster.devices[device].storage.sum_value_bytes(Table::Tail) > 10_000));
+    let spare = force_recovery(&mut cluster, &survivors);
+    assert_eq!(list_issued_writes(&cluster, spare), [first.id, concurrent.id]);
+    cluster.wait_until_sealed(spare);
+
+    cluster.connect_devices(spare, &Vec::from_iter(holders.into_iter().filter(|member| !lagging.contains(member))));
+
+    cluster.run_for_seconds(40);
+    assert_eq!(list_issued_writes(&cluster, spare), [first.id, concurrent.id, large.id, last.id]);
+}
+
+#[test]
 fn a_lost_predecessor_is_waived_and_still_logged_once_if_it_turns_up() {
     let mut cluster = Cluster::start_site(30);
     let (_, survivors) = split_devices(&cluster);

@@ -9,12 +9,16 @@ use pallas_wire::register::fork::Fork;
 use pallas_wire::register::{Extent, ExtentId, RegisterValue, Version};
 use pallas_wire::simulation::RareState;
 use pallas_wire::time::Instant;
+use pallas_wire::write::AdmittedWrite;
 
 use crate::archive::SalvagedWrite;
 use crate::context::Context;
 use crate::effect::Effect;
 use crate::membership::roster::Roster;
 use crate::tail::{EncryptedBatch, ExtentReader, LogBuilder};
+
+/// Ranks the other writes of a batch after those of its chunks, whose number may be unknown.
+const SMALL_WRITE_OFFSET: u64 = 1 << 32;
 
 /// Consecutive extents of one branch.
 pub(super) struct Tail<'a> {
@@ -105,9 +109,7 @@ impl TailSource {
 struct BatchSequence {
     /// Ends before the first missing batch. It is `None` if the position of the first write is unknown.
     contiguous_log: Option<LogBuilder>,
-    /// Has the other batches in the order of their arrival.
-    log_after_gap: LogBuilder,
-    /// Those batches, until `contiguous_log` reaches them.
+    /// The other batches, until `contiguous_log` reaches them.
     batches_after_gap: BTreeMap<BatchPosition, EncryptedBatch>,
 }
 
@@ -117,7 +119,6 @@ impl BatchSequence {
         Self {
             contiguous_log: previous_position
                 .map(|write| LogBuilder::new(LogPoint { batch, write, ..LogPoint::default() })),
-            log_after_gap: LogBuilder::new(LogPoint::default()),
             batches_after_gap: BTreeMap::new(),
         }
     }
@@ -131,13 +132,8 @@ impl BatchSequence {
     ) -> usize {
         let (position, initial_length) = (batch.batch.position, writes.len());
         let Some(log) = self.contiguous_log.as_mut().filter(|log| log.end().batch.next() == position) else {
-            self.batches_after_gap.extend(self.contiguous_log.is_some().then(|| (position, batch.clone())));
-            let mut offset = 0;
-            for admitted in self.log_after_gap.append_batch(batch).writes {
-                let position_count = admitted.write.position_count();
-                writes.push(SalvagedWrite::from_batch_after_gap(admitted, position, offset, max_position));
-                offset += position_count;
-            }
+            self.batches_after_gap.insert(position, batch);
+            self.read_batch_after_gap(position, max_position, writes);
             return writes.len() - initial_length;
         };
         append_contiguous_batch(log, batch, writes);
@@ -147,6 +143,39 @@ impl BatchSequence {
         }
         write_count
     }
+
+    /// Adds to `writes` those of the batch at `position`, and those of a later batch whose chunks it completes.
+    fn read_batch_after_gap(
+        &self,
+        position: BatchPosition,
+        max_position: Option<WritePosition>,
+        writes: &mut Vec<SalvagedWrite>,
+    ) {
+        let continues_write = |position: &u64| {
+            let chunk = self.batches_after_gap.get(&BatchPosition(*position)).and_then(|own| own.batch.chunk.as_ref());
+            chunk.is_some_and(|chunk| chunk.offset > 0)
+        };
+        let first = BatchPosition(position.0 - (1..=position.0).rev().take_while(continues_write).count() as u64);
+        let last = BatchPosition(position.0 + (position.0 + 1..).take_while(continues_write).count() as u64);
+        let mut log = LogBuilder::default();
+        for (&current, encrypted) in self.batches_after_gap.range(first..=last) {
+            let mut chunked_writes = log.append_batch(encrypted.clone()).writes;
+            let small_writes = chunked_writes.split_off(chunked_writes.len() - encrypted.batch.writes.len());
+            let mut add_writes = |new_writes: Vec<AdmittedWrite>, mut offset| {
+                for admitted in new_writes {
+                    let position_count = admitted.write.position_count();
+                    writes.push(SalvagedWrite::from_batch_after_gap(admitted, current, offset, max_position));
+                    offset += position_count;
+                }
+            };
+            if current >= position {
+                add_writes(chunked_writes, 0);
+            }
+            if current == position {
+                add_writes(small_writes, SMALL_WRITE_OFFSET);
+            }
+        }
+    }
 }
 
 fn append_contiguous_batch(log: &mut LogBuilder, batch: EncryptedBatch, writes: &mut Vec<SalvagedWrite>) {
@@ -155,5 +184,37 @@ fn append_contiguous_batch(log: &mut LogBuilder, batch: EncryptedBatch, writes: 
         let position_count = admitted.write.position_count();
         writes.push(SalvagedWrite::from_batch(admitted, position));
         position.0 += position_count;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pallas_codec::cipher::DataKey;
+    use pallas_codec::entry::WriteId;
+    use pallas_wire::write::Write;
+
+    use super::*;
+    use crate::tail::{Batch, Chunk, encode_large_write};
+
+    #[test]
+    fn the_chunks_of_a_write_after_a_gap_may_arrive_in_any_order() {
+        let id = WriteId { producer: Default::default(), sequence: 1 };
+        let write = Write { id, previous_producer_write: None, time_ms: 0, changes: Vec::new() };
+        let encoded = encode_large_write(&AdmittedWrite::new(write, "ana".into()));
+        let offsets = [0, 1, 2, encoded.len()];
+        let create_batch = |index: usize| {
+            let data = encoded.slice(offsets[index]..offsets[index + 1]);
+            let chunk = Some(Chunk { offset: offsets[index], data, is_last: index == 2 });
+            let (epoch, previous_hash, writes, saved_position) = Default::default();
+            let position = BatchPosition(2 + index as u64);
+            Batch { epoch, position, previous_hash, chunk, writes, saved_position }.encrypt(&DataKey([1; 32]))
+        };
+        for order in [[0, 1, 2], [0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]] {
+            let (mut batches, mut writes) = (BatchSequence::new(BatchPosition(1), Some(WritePosition(0))), Vec::new());
+
+            order.into_iter().for_each(|index| _ = batches.add_batch(create_batch(index), None, &mut writes));
+
+            assert_eq!(Vec::from_iter(writes.iter().map(|salvaged| salvaged.admitted.write.id)), [id], "{order:?}");
+        }
     }
 }
