@@ -9,7 +9,7 @@ use pallas_wire::register::{EpochStart, RegisterValue};
 use pallas_wire::simulation::RareState;
 use pallas_wire::write::AdmittedWrite;
 
-use super::batch::{EncryptedBatch, LogBuilder};
+use super::batch::{EncryptedBatch, LogBuilder, LoggedBatch};
 use super::extent_reader::ExtentReader;
 
 /// Gives `readers` those of `batches` that a hash chain connects to their extents.
@@ -49,6 +49,19 @@ pub fn select_chain(batches: &[EncryptedBatch], start: LogPoint) -> Vec<Encrypte
     chain.into_iter().rev().map(|&local| local.clone()).collect()
 }
 
+/// Appends `chain` to `log`, up to the restore point at which a later epoch of `epoch_history` has cut it.
+pub fn append_chain(
+    log: &mut LogBuilder,
+    chain: Vec<EncryptedBatch>,
+    epoch_history: &[EpochStart],
+) -> Vec<LoggedBatch> {
+    let chain_epoch = chain.last().map(|last| last.batch.epoch);
+    let later_starts = epoch_history.iter().filter(|start| Some(start.epoch) > chain_epoch);
+    let cut = later_starts.map(|start| start.restore_point).min();
+    let append_batch = |local| cut.is_none_or(|cut| log.end().write < cut).then(|| log.append_batch(local));
+    chain.into_iter().map_while(append_batch).collect()
+}
+
 /// The unsealed writes of a disk. The last ones may have been in flight, and not yet saved.
 pub struct LocalTail {
     pub writes: Vec<AdmittedWrite>,
@@ -61,7 +74,7 @@ impl LocalTail {
     /// Reads the writes after the sealed position of `value`. `ciphertexts` may be in any order, stale or damaged.
     pub fn read(data_key: &DataKey, value: &RegisterValue, ciphertexts: impl IntoIterator<Item = Bytes>) -> Self {
         let (batches, has_damage) = decrypt_batches(data_key, ciphertexts);
-        Self::assemble(&batches, has_damage, value.archive.sealed, value.epoch_history.last())
+        Self::assemble(&batches, has_damage, value.archive.sealed, &value.epoch_history)
     }
 
     /// Reads the writes from the oldest batch on, some of which may be sealed. `end` counts only these writes.
@@ -69,27 +82,15 @@ impl LocalTail {
         let (batches, has_damage) = decrypt_batches(data_key, ciphertexts);
         let oldest = batches.iter().min_by_key(|local| local.batch.position);
         let batch_hash = oldest.map(|local| local.batch.previous_hash).unwrap_or_default();
-        Self::assemble(&batches, has_damage, LogPoint { batch_hash, ..LogPoint::default() }, None)
+        Self::assemble(&batches, has_damage, LogPoint { batch_hash, ..LogPoint::default() }, &[])
     }
 
-    fn assemble(
-        batches: &[EncryptedBatch],
-        has_damage: bool,
-        start: LogPoint,
-        last_epoch: Option<&EpochStart>,
-    ) -> Self {
+    fn assemble(batches: &[EncryptedBatch], has_damage: bool, start: LogPoint, epoch_history: &[EpochStart]) -> Self {
         let chain = select_chain(batches, start);
         let chain_epoch = chain.last().map(|last| last.batch.epoch);
-        // An epoch has cut the batches of earlier epochs that follow its restore point.
-        let cut = last_epoch.filter(|last| chain_epoch < Some(last.epoch)).map(|last| last.restore_point);
-        let (mut log, mut writes) = (LogBuilder::new(start), Vec::new());
-        for local in chain {
-            if cut.is_some_and(|cut| log.end().write >= cut) {
-                break;
-            }
-            writes.extend(log.append_batch(local).writes);
-        }
-        let (end, epoch) = (log.end(), chain_epoch.max(last_epoch.map(|last| last.epoch)));
+        let mut log = LogBuilder::new(start);
+        let writes = append_chain(&mut log, chain, epoch_history).into_iter().flat_map(|batch| batch.writes).collect();
+        let (end, epoch) = (log.end(), chain_epoch.max(epoch_history.last().map(|last| last.epoch)));
         let has_gap = batches.iter().any(|local| Some(local.batch.epoch) >= epoch && local.batch.position > end.batch);
         Self { writes, end, is_truncated: has_damage || has_gap }
     }

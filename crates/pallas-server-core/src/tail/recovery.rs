@@ -7,13 +7,13 @@ use bytes::Bytes;
 use pallas_codec::hash::Hash;
 use pallas_wire::acceptor_message::AcceptorResponse;
 use pallas_wire::ids::{BatchPosition, LogPoint, Member};
-use pallas_wire::register::{Extent, RegisterValue};
+use pallas_wire::register::{EpochStart, Extent, RegisterValue};
 use pallas_wire::simulation::{Mutation, RareState};
 use pallas_wire::time::Instant;
 
 use super::batch::{EncryptedBatch, LogBuilder, LoggedBatch};
 use super::extent_reader::{Answer, ExtentReader};
-use super::local_chain::{decrypt_batches, insert_local_batches, select_chain};
+use super::local_chain::{append_chain, decrypt_batches, insert_local_batches, select_chain};
 use crate::context::Context;
 use crate::membership::member_status::list_member_statuses;
 use crate::membership::roster::Roster;
@@ -65,6 +65,7 @@ pub struct TailRecovery {
     local_hashes: Option<BTreeSet<Hash>>,
     /// Under a recovery order, every local batch.
     fallback_batches: Vec<EncryptedBatch>,
+    epoch_history: Vec<EpochStart>,
     abandoned_extents: Vec<Extent>,
     /// The members that a recovery order gives up.
     excluded: Option<BTreeSet<Member>>,
@@ -84,6 +85,7 @@ impl TailRecovery {
             saved_position: value.archive.sealed.batch,
             local_hashes: None,
             fallback_batches: Vec::new(),
+            epoch_history: value.epoch_history.clone(),
             abandoned_extents: Vec::new(),
             excluded,
             start_time: context.now,
@@ -142,9 +144,8 @@ impl TailRecovery {
                 return None;
             }
             self.abandoned_extents = self.list_salvage_extents();
-            for local in select_chain(&self.fallback_batches, self.log.end()) {
-                self.batches.push(self.log.append_batch(local));
-            }
+            let chain = select_chain(&self.fallback_batches, self.log.end());
+            self.batches.extend(append_chain(&mut self.log, chain, &self.epoch_history));
         }
         let (placed_end, decodable_end) = (self.find_placed_end(self.excluded.is_none()), self.find_placed_end(true));
         let unplaced = self.batches.iter().filter(|batch| batch.end.batch > placed_end.batch);
