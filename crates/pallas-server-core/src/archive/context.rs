@@ -41,6 +41,8 @@ pub(super) struct SharedState {
     pub drained_at: Instant,
     /// From this time, the size of the tail may start a seal.
     pub early_seal_time: Instant,
+    /// No seal starts before this time.
+    pub min_seal_time: Instant,
     pub ledger: SpaceLedger,
     pub space: Option<SpaceStatus>,
     pub quorum_needs: Vec<QuorumNeed>,
@@ -105,6 +107,7 @@ impl SharedState {
             quorum_needs: Vec::new(),
             format_level: FormatLevel::V0_2,
             outdated_servers: Vec::new(),
+            min_seal_time: Instant::default(),
             is_salvaging: false,
             is_readiness_outdated: false,
             erasure_writes: Vec::new(),

@@ -54,7 +54,7 @@ impl Leadership {
                     batch.writes.iter().map(|admitted| admitted.write.compute_max_segment_bytes()).sum();
                 context.archive.ledger_mut().reserve_batch(batch.end, segment_bytes, batch.is_sealable);
             }
-            let writes: Vec<_> = tail.batches.iter_mut().flat_map(|batch| take(&mut batch.writes)).collect();
+            let writes: Vec<_> = tail.batches.iter().flat_map(|batch| batch.writes.clone()).collect();
             self.phase = Phase::ApplyingTail { tail: take(tail), raw_bytes: measure_raw_bytes(&writes) };
             let effect = StoreEffect::RestoreTail { sealed: self.value().archive.sealed.write, writes };
             context.emit_effect(Effect::Store { epoch: self.epoch(), effect });
@@ -239,6 +239,7 @@ impl Leadership {
             context.archive.mark_absent_holders_lost(&mut context.presence);
         }
         context.archive.on_serving(context.now, &mut context.presence);
+        context.archive.record_restored_tail(context.now, self.value(), &tail.batches);
         let mut service = Service::new(context, &self.roster, self.value(), &tail, last_writes, erasures);
         self.notices.set_erased_position(service.get_erased_position());
         context.archive.on_markers_restored(context.now, &mut context.presence, service.get_erased_position());

@@ -41,7 +41,7 @@ fn read_batches(writes: &[LoggedWrite]) -> Vec<SalvagedWrite> {
 }
 
 impl<'a> RecoveredSite<'a> {
-    pub fn new(seed: u64, branch: &'a Branch, has_own_writes: bool) -> Self {
+    pub fn new(seed: u64, branch: &'a Branch, has_own_writes: bool, has_restored_tail: bool) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(!seed);
         let contested_count = rng.random_range(0..3);
         let contested_ids = RECORD_IDS.choose_multiple(&mut rng, contested_count).copied().collect();
@@ -60,17 +60,20 @@ impl<'a> RecoveredSite<'a> {
             has_own_writes,
             replaced_versions: Vec::new(),
         };
-        site.restore_shared_writes();
+        site.restore_shared_writes(has_restored_tail);
         branch.states.iter().for_each(|state| site.add_sources(state));
         site.sources.shuffle(&mut site.rng);
         site
     }
 
-    /// Gives up random stripes of the shared history, in a quarter of the seeds.
-    fn restore_shared_writes(&mut self) {
-        let has_losses = self.rng.random_bool(0.25);
+    /// Gives up random stripes of the shared history, in a quarter of the seeds. With `has_restored_tail` it does so in
+    /// all, and the last shared writes are unsealed.
+    fn restore_shared_writes(&mut self, has_restored_tail: bool) {
+        let has_losses = self.rng.random_bool(0.25) || has_restored_tail;
+        let writes = &self.branch.shared_writes;
+        let sealed_count = if has_restored_tail { self.rng.random_range(0..=writes.len()) } else { writes.len() };
         self.log.max_block_bytes = 500;
-        for admitted in &self.branch.shared_writes {
+        for admitted in &writes[..sealed_count] {
             self.log.append_write(admitted);
             if has_losses && self.rng.random_bool(0.15) {
                 self.log.seal_tail();
@@ -79,9 +82,20 @@ impl<'a> RecoveredSite<'a> {
         if has_losses {
             self.log.seal_tail();
             self.log.give_up_stripes();
-            self.sources.push(self.branch.sealed_shared_writes.clone());
+            self.sources.push(self.branch.sealed_shared_writes[..sealed_count].into());
         }
         self.log.max_block_bytes = u64::MAX;
+        writes[sealed_count..].iter().for_each(|admitted| self.log.append_write(admitted));
+        let mut replay = self.create_replay();
+        replay.push_restored_writes(writes[sealed_count..].into());
+        while replay.has_work() {
+            let planned = self.plan_writes(&mut replay, true);
+            self.admit_salvaged_writes(planned);
+        }
+    }
+
+    fn create_replay(&self) -> Replay {
+        Replay::new(Fork { branch: 0, position: self.branch.fork_position }, FormatLevel::CURRENT)
     }
 
     /// Adds the stripes and the batches of `state`, and sometimes a part of them that follows a gap.
@@ -127,7 +141,7 @@ impl<'a> RecoveredSite<'a> {
 
     /// Returns false if a restart has interrupted the salvage.
     fn salvage_source(&mut self, writes: &[SalvagedWrite], has_faults: bool) -> bool {
-        let mut replay = Replay::new(Fork { branch: 0, position: self.branch.fork_position }, FormatLevel::CURRENT);
+        let mut replay = self.create_replay();
         let mut pages = writes.chunks(self.rng.random_range(1..=2 * writes.len() + 1)).map(Some).chain([None]);
         let restart_count =
             if has_faults && self.rng.random_bool(0.3) { self.rng.random_range(0..40) } else { u32::MAX };

@@ -44,6 +44,7 @@ pub(super) fn start_seal_if_due(
     if context.state.tail.is_sealed(committed) {
         context.state.tail = UnsealedTail { saved, ..UnsealedTail::default() };
     } else if jobs.may_start(context, JobKind::Seal)
+        && context.is_due(context.state.min_seal_time)
         && (is_import_waiting || jobs.has_failed(JobKind::Seal) || is_seal_due(context))
     {
         context.state.tail = UnsealedTail { saved, ..UnsealedTail::default() };

@@ -45,6 +45,7 @@ impl Replay {
     /// Updates the outcomes of the unsealed writes from `unevaluated_rank` on.
     pub(super) fn evaluate_unsealed_writes(&mut self, run_query: QueryRunner<'_>) -> Result<(), QueryFailure> {
         let write_ids = self.unevaluated_rank.map(|rank| self.origins.list_unsealed_writes(rank)).unwrap_or_default();
+        let mut affected_keys = BTreeMap::new();
         let (pushed_entries, keys) =
             (self.unsealed_writes.values().flat_map(create_entries).collect(), RefCell::default());
         let mut skipped_ids = BTreeSet::new();
@@ -58,12 +59,27 @@ impl Replay {
                 continue;
             };
             let ids = list_change_ids(write_id, admitted.write.changes.iter().map(|change| &change.key));
-            let Some(rank) = ids.iter().find_map(|&id| Some(self.origins.find_origin(id)?.rank)) else { continue };
+            let Some(&Origin { rank, outcome, is_restored, .. }) =
+                ids.iter().find_map(|&id| self.origins.find_origin(id))
+            else {
+                continue;
+            };
+            if is_restored && !self.needs_evaluation(&admitted.write, &mut affected_keys) {
+                continue;
+            }
             let log = BranchLog { replay: self, run_query, rank, pushed_entries: &pushed_entries, keys: &keys };
             let mut evaluator = Evaluator::new(&log);
             evaluator.evaluate_write(&admitted, WritePosition(log.get_last_position().0 + 1))?;
             let entries = evaluator.finish().entries;
             // Only certain knowledge undoes a write that has taken effect here.
+            let is_erased = |entry: &LogEntry| self.erasures.index.is_erased(&entry.key, rank.position);
+            if is_restored
+                && outcome.is_effective()
+                && !entries[0].outcome.is_effective()
+                && entries.iter().any(is_erased)
+            {
+                continue;
+            }
             let is_kept = !entries[0].outcome.is_effective()
                 && !self.origins.is_complete_before(rank)
                 && find_receipt(run_query, write_id)?.is_some_and(|receipt| receipt.outcome.is_effective())

@@ -126,9 +126,10 @@ impl Replay {
     }
 
     fn find_source(&self, entry: &LogEntry, id: ChangeId) -> Source {
-        if entry.position <= self.fork.position {
+        let origin = self.origins.find_origin(id);
+        if entry.position <= self.fork.position && origin.is_none_or(|origin| !origin.is_restored) {
             Source::Shared
-        } else if let Some(origin) = self.origins.find_origin(id) {
+        } else if let Some(origin) = origin {
             Source::Branch(self.origins.resolve_alias(id), origin.clone())
         } else if is_generated_for_branch(entry.write_id, self.fork.branch)
             || self.origins.find_origin(ChangeId { occurrence: 0, ..id }).is_some()

@@ -27,6 +27,7 @@ mod merge;
 mod origins;
 mod partial_erasure;
 mod queries;
+mod restored_tail;
 mod retries;
 #[cfg(test)]
 mod test_replay;
@@ -67,6 +68,8 @@ pub struct Replay {
     origins: Origins,
     /// The pushed writes whose origins are not recorded yet.
     incoming: Vec<SalvagedWrite>,
+    /// The pushed writes of the [restored tail](restored_tail) whose origins are not recorded yet.
+    restored_writes: Vec<AdmittedWrite>,
     /// The writes that the log lacks, in the order of the branch.
     queue: VecDeque<SalvagedWrite>,
     /// The pushed unsealed writes, until they are evaluated.
@@ -114,7 +117,11 @@ impl Replay {
     }
 
     pub fn has_work(&self) -> bool {
-        self.is_finishing || !self.incoming.is_empty() || !self.queue.is_empty() || self.origins.has_unlogged_changes()
+        self.is_finishing
+            || !self.restored_writes.is_empty()
+            || !self.incoming.is_empty()
+            || !self.queue.is_empty()
+            || self.origins.has_unlogged_changes()
     }
 
     /// Returns the next writes to admit, which may be none. All of them must be applied before the next call. After a
@@ -123,6 +130,9 @@ impl Replay {
         self.read_new_markers(run_query)?;
         self.informed_writes.read_new_lists(run_query)?;
         self.batch_effects.read_new_lists(run_query)?;
+        if !self.restored_writes.is_empty() {
+            self.record_restored_writes(run_query)?;
+        }
         if self.queue.is_empty() && !self.incoming.is_empty() {
             self.record_incoming_writes(run_query)?;
         }

@@ -72,6 +72,9 @@ pub(super) struct Origin {
     /// read as one.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_deleted_at_fork: bool,
+    /// Whether the change belongs to the [restored tail](super::restored_tail).
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_restored: bool,
     /// For a resolution, which may have no entry, the position of its conflict in the branch.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub resolved_position: Option<WritePosition>,

@@ -63,6 +63,7 @@ impl SalvagedWrite {
                 outcome: Outcome::Applied,
                 is_erasure,
                 is_deleted_at_fork: false,
+                is_restored: false,
                 resolved_position: parse_resolution_key(key),
                 conditions,
             }
@@ -83,6 +84,7 @@ impl SalvagedWrite {
             outcome,
             is_erasure,
             is_deleted_at_fork: false,
+            is_restored: false,
             resolved_position: parse_resolution_key(key),
             conditions: None,
         });

@@ -27,10 +27,13 @@ use super::effect::{JobId, Work, WorkError, WorkOutput, Workspace};
 use super::pull::Puller;
 use super::replay::{Replay, SalvagedWrite, is_generated_by_salvage};
 use crate::membership::presence::Presence;
+use crate::tail::LoggedBatch;
 
 const PASS_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// With less free space, a long list of origins may never fit, although each of its writes would.
 const MIN_AMPLE_FREE_BYTES: u64 = 1 << 20;
+/// The longest that a seal waits for the origins of a restored tail. On a full site they fit only after that seal.
+const RESTORED_ORIGIN_TIMEOUT: Duration = Duration::from_secs(20);
 
 struct Pass {
     version: Version,
@@ -101,6 +104,23 @@ impl Archive {
         let result = update(&mut self.salvager);
         self.salvager.run_due_work(&mut Context { config: &self.config, now, presence, state: &mut self.state });
         result
+    }
+
+    /// Logs the origins of those of the applied `batches` that an order of `value` has kept beside lost stripes.
+    ///
+    /// A seal deletes the preconditions of their writes, so it waits for those origins.
+    pub(crate) fn record_restored_tail(&mut self, now: Instant, value: &RegisterValue, batches: &[LoggedBatch]) {
+        let has_lost_stripes = |base: &&Branch| base.lost_stripes.as_ref().is_some_and(|lost| !lost.is_empty());
+        for base in value.branches.iter().filter(has_lost_stripes) {
+            let fork = value.find_fork(base);
+            let restored = batches.iter().filter(|batch| batch.end.write <= fork.position);
+            let mut replay = Replay::new(fork, value.membership.format_level);
+            replay.push_restored_writes(restored.flat_map(|batch| batch.writes.clone()).collect());
+            if replay.has_work() {
+                self.salvager.replays.insert(base.version, replay);
+                self.state.min_seal_time = now + RESTORED_ORIGIN_TIMEOUT;
+            }
+        }
     }
 
     /// Names the absent devices that hold missing stripes of the branch with `version`.
@@ -248,6 +268,9 @@ impl Salvager {
     pub(super) fn run_due_work(&mut self, context: &mut Context) {
         self.sources.values_mut().for_each(|source| source.pull_stripes(context));
         self.is_workspace_used |= !self.sources.is_empty();
+        if self.get_current_plan().is_none() && !self.replays.values().any(Replay::has_work) {
+            context.state.min_seal_time = Instant::default();
+        }
         if self.job.is_none()
             && self.unapplied_writes.is_empty()
             && context.is_due(self.retry_at)

@@ -31,11 +31,9 @@ fn a_source_of_salvage_stays_listed_until_its_writes_are_sealed_again() {
     assert!(delay.as_secs() < 5, "the seal waited for its interval: {delay:?}");
 }
 
-#[test]
-fn a_successor_gives_up_the_stripes_that_a_committed_order_names() {
-    let mut cluster = Cluster::start_site(30);
-    let (flooded, survivors) = split_devices(&cluster);
-    cluster.save_write(flooded[0]);
+/// Seals a write of `author`, and deletes all fragments of its stripe.
+fn lose_sealed_write(cluster: &mut Cluster, author: usize) {
+    cluster.save_write(author);
     cluster.wait_until_sealed(0);
     cluster.run_for_seconds(5);
     let lost_stripe = cluster.servers[0].machine.context.archive.manifest().unwrap().segments[0].stripes[0];
@@ -44,6 +42,34 @@ fn a_successor_gives_up_the_stripes_that_a_committed_order_names() {
             !matches!(table, Table::Fragments | Table::FragmentStamps) || !key.starts_with(&lost_stripe.0)
         });
     }
+}
+
+#[test]
+fn the_first_seal_of_a_tail_that_follows_a_lost_stripe_has_its_origins() {
+    let mut cluster = Cluster::start_site(12);
+    lose_sealed_write(&mut cluster, 0);
+    cluster.save_write(0);
+    cluster.isolate_server(0);
+    let spare = cluster.start_spare(&cluster.list_devices_except(&[]));
+    cluster.run_for_seconds(60);
+    // The log in memory cannot have gaps, so it needs an entry at the lost position.
+    cluster.servers[spare].workspace.log = cluster.servers[0].workspace.log[..1].into();
+    apply_new_order(&mut cluster, spare);
+    let context = &mut cluster.servers[spare].machine.context;
+    context.archive.request_seal(context.now, &mut context.presence);
+
+    cluster.wait_for_state(spare, Serving);
+    cluster.wait_until(|cluster| cluster.get_value(spare).archive.sealed.write.0 > 1);
+
+    let sealed = &cluster.servers[spare].workspace.log[..cluster.get_value(spare).archive.sealed.write.0 as usize];
+    assert!(sealed.iter().any(|entry| String::from_utf8_lossy(&entry.value).contains("is_restored")));
+}
+
+#[test]
+fn a_successor_gives_up_the_stripes_that_a_committed_order_names() {
+    let mut cluster = Cluster::start_site(30);
+    let (flooded, survivors) = split_devices(&cluster);
+    lose_sealed_write(&mut cluster, flooded[0]);
     let spare = start_blocked_spare(&mut cluster, &survivors);
     apply_new_order(&mut cluster, spare);
     cluster.run_for_seconds(30);
@@ -74,6 +100,34 @@ fn start_from_disk(cluster: &mut Cluster, previous: usize, devices: &[usize]) ->
     cluster.servers[server].machine.add_local_value(local);
     cluster.connect_devices(server, devices);
     server
+}
+
+#[test]
+fn an_order_does_not_continue_the_log_with_local_batches_that_a_successor_has_cut() {
+    for successor_count in [1, 2] {
+        let mut cluster = Cluster::start_site(7);
+        let saved = cluster.save_write(0);
+        cluster.delay_requests(|_, _| true);
+        cluster.offer_new_write(0);
+        cluster.wait_until(|cluster| cluster.servers[0].disk.batches.len() == 2);
+        cluster.isolate_server(0);
+        cluster.release_requests();
+        for _ in 0..successor_count {
+            let successor = cluster.start_spare(&cluster.list_devices_except(&[]));
+            cluster.wait_for_state(successor, Serving);
+            cluster.save_write(1);
+            cluster.isolate_server(successor);
+        }
+        cluster.devices.extend((7..14).map(DeviceNode::new));
+        let standby = start_from_disk(&mut cluster, successor_count, &Vec::from_iter(7..14));
+        cluster.servers[standby].disk.batches = cluster.servers[0].disk.batches.clone();
+        cluster.run_for_seconds(30);
+
+        apply_new_order(&mut cluster, standby);
+
+        cluster.wait_for_state(standby, Serving);
+        assert_eq!(list_issued_writes(&cluster, standby), [saved.id]);
+    }
 }
 
 #[test]
