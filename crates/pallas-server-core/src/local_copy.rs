@@ -60,8 +60,12 @@ fn list_contained_states(value: &RegisterValue) -> Vec<(Version, WritePosition)>
         let base = value.branches.iter().rfind(|branch| branch.is_base() && branch.version.epoch == epoch);
         base.map_or(Version { epoch, counter: u64::MAX }, |base| base.version)
     };
-    let continued =
-        value.epoch_history.windows(2).map(|pair| (find_last_version(pair[0].epoch), pair[1].restore_point));
+    // The restore point of an order may be lower than those of earlier epochs.
+    let mut end = WritePosition(u64::MAX);
+    let continued = value.epoch_history.windows(2).rev().map(|pair| {
+        end = end.min(pair[1].restore_point);
+        (find_last_version(pair[0].epoch), end)
+    });
     continued.chain(value.branches.iter().map(|branch| (branch.version, branch.archive.sealed.write))).collect()
 }
 
@@ -116,6 +120,7 @@ pub fn list_retained_stripes<'a>(summaries: impl IntoIterator<Item = &'a ValueSu
 #[cfg(test)]
 mod tests {
     use pallas_wire::ids::Epoch;
+    use pallas_wire::register::{EpochStart, Membership};
 
     use super::*;
 
@@ -143,6 +148,21 @@ mod tests {
         assert!(create_summary(0, 1, 10).is_prefix_of(0, WritePosition(10)));
         assert!(!create_summary(0, 1, 11).is_prefix_of(0, WritePosition(10)));
         assert!(!create_summary(1, 1, 10).is_prefix_of(0, WritePosition(10)));
+    }
+
+    #[test]
+    fn a_value_has_no_write_of_any_earlier_epoch_above_the_restore_point_of_an_order() {
+        let (genesis, version, voter_sets, revocations, format_level) = Default::default();
+        let mut value =
+            RegisterValue::from_genesis(Membership { genesis, version, voter_sets, revocations, format_level });
+        for (generation, number, position) in [(0, 1, 0), (0, 2, 10), (1, 1, 4)] {
+            let epoch = Epoch { generation, number };
+            value.epoch_history.push(EpochStart { epoch, restore_point: WritePosition(position) });
+        }
+
+        let summary = ValueSummary { contained_states: list_contained_states(&value), ..create_summary(1, 1, 50) };
+
+        assert_eq!([4, 5].map(|last_write| summary.supersedes(&create_summary(0, 1, last_write))), [true, false]);
     }
 
     #[test]

@@ -110,8 +110,7 @@ impl Archive {
     ///
     /// A seal deletes the preconditions of their writes, so it waits for those origins.
     pub(crate) fn record_restored_tail(&mut self, now: Instant, value: &RegisterValue, batches: &[LoggedBatch]) {
-        let has_lost_stripes = |base: &&Branch| base.lost_stripes.as_ref().is_some_and(|lost| !lost.is_empty());
-        for base in value.branches.iter().filter(has_lost_stripes) {
+        for base in value.branches.iter().filter(|base| base.has_lost_stripes()) {
             let fork = value.find_fork(base);
             let restored = batches.iter().filter(|batch| batch.end.write <= fork.position);
             let mut replay = Replay::new(fork, value.membership.format_level);
