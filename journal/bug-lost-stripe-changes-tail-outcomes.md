@@ -13,5 +13,7 @@
 - **Tests:** `the_tail_that_follows_a_lost_stripe_regains_its_outcomes` (8 of its 40 seeds fail without the fix), and
   `the_first_seal_of_a_tail_that_follows_a_lost_stripe_has_its_origins`.
 - **Open:** a batch stays a listed conflict if it depends on a record that the same tail has erased (seed 248).
+  Of the seeds 1000 to 1499, three end with other open conflicts than the branch. In 1044, a resolution has succeeded only
+  without the stripe, and stays. The causes of 1016, which also fails without a restored tail, and of 1397 are unknown.
 - **Cost:** one origin for each change of the tail. The first seal waits for them, for at most 20 s. If a site is too full for
   them that long, and its server dies between that seal and the origins, the outcomes stay.
