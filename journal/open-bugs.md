@@ -35,6 +35,10 @@ these by reading or saw them once, and none has a test.
 - After an erasure by a server before 0.4, an offline deletion of an attachment that was never saved can remove that of a later record with the same id.
 - `revoke NAME` misses a former invitation under another name if the device was invited again before 0.4, or has a credential from `credential issue`.
 - A history that a release before 0.4 imported in three or more chunks can make a replaced attachment look old.
+- The marker of a lost stripe spares the uninformed `put` of a phone before 0.4, or of a record with a second erasure.
+- If a site is too full for the origins of a restored tail, and its server dies after the first seal, that tail keeps its wrong outcomes.
+- With `--defer-attachments`, a rebuild frees an older copy before the new one is complete. `has_safe_margin` trusts holders with silent damage.
+- After an order has given up attachments, `export` does not warn that they lack their bytes.
 - The import of a history revives erased empty attachments. A drill passes on a deposed server with nothing sealed. A former primary's export may include discarded batches.
 
 No fix was tried for these known issues:
@@ -43,6 +47,9 @@ No fix was tried for these known issues:
 |---|---|
 | `closed_stream_skips_changes` | The same position can come from a list of either branch, and the two need different answers. It would have to name its branch, which breaks the apps that read an event's id as a number |
 | `deletion_hides_unseen_photo` | A deletion names only the version of its record, so the server cannot tell which attachments its author has seen |
+| `outgrown_subscription_starves_new` | A regression from 0.3.0, of the fix that keeps subscriptions on a full disk. `abandon_larger_subscription` runs only for a complete subscription |
+| `outbox_repeats_imported_history` | Admission reads no history, so it cannot recognise the imported copy of a write |
+| `a_rejected_creation_that_returns_out_of_order_hides_no_attachment` | The server, the caches and the exports would all need a new kind of deletion |
 | `check_misses_standby_fault` | No message carries a standby's fault to the server |
 | `a_spare_that_lacks_the_root_names_its_holders` | The voters would need a new record with those names |
 | `a_full_site_serves_a_read_of_a_record_whose_write_waits_for_space` | An answer does not say whether it includes a write in the gap, so an overlay could apply an increment twice |
