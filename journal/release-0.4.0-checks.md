@@ -25,4 +25,5 @@ server, ten devices or all nodes lost power for 2 to 20 s. The site reached epoc
 ## Simulator
 
 Seeds 920000000 to 920007799 ran on d0afe5b. Blocks of 150 took turns at no option, `--floods`, `--erasures`, both, and `--second-addresses`.
-Only 920000465 failed, with both. Its returned phones keep their older register value under rule D3, so none knows of the last seal.
+Only 920000465 failed, with both. Its returned phones kept their older register value under rule D3, so none knew of the last seal.
+fece578 fixes that. The seed no longer has that schedule, so only the tests of that commit show it.
