@@ -109,7 +109,7 @@ impl ImportCommand {
         }
         match client {
             Some(client) => self.import_sources(client, &sources),
-            None => self.check_sources(&sources, |row| row.check_creation()).and_then(|_| print_rows(&sources)),
+            None => self.check_sources(&sources, |_| Ok(())).and_then(|_| print_rows(&sources)),
         }
     }
 

@@ -410,9 +410,6 @@ impl<'a> Comparison<'a> {
     fn check_exported_cells(&mut self, rows: &[Row], summaries: &[RecordSummary], equalities: &[bool]) -> Result<()> {
         let may_replace = matches!(self.existing_records, ExistingRecords::UpdateColumns | ExistingRecords::Replace);
         for (row, summary) in rows.iter().zip(summaries) {
-            if summary.value_hash.is_none() {
-                row.check_creation()?;
-            }
             if summary.version.0 == 0 && row.is_from_csv_export && (may_replace || row.is_resaved) {
                 self.exported_ids.add_new_key(&row.change.key, self.options);
             }

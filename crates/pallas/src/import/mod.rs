@@ -93,8 +93,6 @@ pub struct Row {
     is_from_csv_export: bool,
     /// Whether another program has saved that export.
     is_resaved: bool,
-    /// The error for a number that is either a respelled code or an edit. Only the site's record can tell which.
-    creation_error: Option<String>,
 }
 
 #[derive(Debug)]
@@ -128,14 +126,7 @@ impl Row {
             content_hash: None,
             is_from_csv_export: false,
             is_resaved: false,
-            creation_error: None,
         }
-    }
-
-    /// Fails if the row is valid only for a record that the site has.
-    pub fn check_creation(&self) -> Result<()> {
-        let Some(error) = &self.creation_error else { return Ok(()) };
-        bail!("id {:?}: {error}", self.change.key.id)
     }
 
     fn create_put(key: RecordKey, value: impl Into<bytes::Bytes>) -> Self {

@@ -23,13 +23,7 @@ fn read_changes(file_name: &str, content: impl AsRef<[u8]>, arguments: &str) -> 
     std::fs::write(&path, content)?;
     let options = Arguments::try_parse_from(["import"].into_iter().chain(arguments.split_whitespace()))?.options;
     let source = Source::open(Input::open(&path)?, None, &options)?;
-    let mut changes = Vec::new();
-    for row in source.read_rows(&mut RowChecker::default(), &ProgressBar::hidden())? {
-        let row = row??;
-        row.check_creation()?;
-        changes.push(row.change);
-    }
-    Ok(changes)
+    source.read_rows(&mut RowChecker::default(), &ProgressBar::hidden())?.map(|row| Ok(row??.change)).collect()
 }
 
 /// Returns `collection/id value` for each row.

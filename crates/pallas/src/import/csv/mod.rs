@@ -214,15 +214,14 @@ impl Table {
 
     fn convert_row(&self, header: &[String], cells: &csv::StringRecord, options: &RowOptions) -> Result<Row> {
         let Self::Spreadsheet { collection, id_indexes, serial_date_indexes, columns, .. } = self else {
-            let mut creation_error = None;
             if let Self::Export { is_resaved, may_have_decimal_commas } = *self {
-                creation_error = check_export_row(header, cells, is_resaved, may_have_decimal_commas, options)?;
+                check_export_row(header, cells, is_resaved, may_have_decimal_commas, options)?;
             }
             let (key, value) = parse_export_row(header, cells)?;
             let collection = super::parse_collection(options.collection.as_ref().unwrap_or(&key.collection))?;
             let row = Row::create_put(RecordKey { collection, ..key }, value);
             let is_resaved = matches!(self, Self::Export { is_resaved: true, .. });
-            return Ok(Row { is_from_csv_export: true, is_resaved, creation_error, ..row });
+            return Ok(Row { is_from_csv_export: true, is_resaved, ..row });
         };
         serial_date_indexes.iter().try_for_each(|&index| refuse_year(&columns[index].0, &cells[index]))?;
         let (unconverted_cells, cells) = (cells, convert_serial_dates(cells, serial_date_indexes, options));
@@ -282,15 +281,14 @@ fn convert_serial_dates<'a>(
 }
 
 /// Fails if a cell of an export may be a spreadsheet's spelling of another value. Unless the file `is_resaved`, only
-/// a rounded number, a boolean and a cell with a stated pattern count. Returns the row's `creation_error`.
+/// a rounded number, a boolean and a cell with a stated pattern count.
 fn check_export_row(
     header: &[String],
     cells: &csv::StringRecord,
     is_resaved: bool,
     may_have_decimal_commas: bool,
     options: &RowOptions,
-) -> Result<Option<String>> {
-    let mut creation_error = None;
+) -> Result<()> {
     let text_members = parse_text_members(header, cells)?;
     let patterns = HashMap::<_, _>::from_iter(text_members.iter().filter_map(|entry| parse_pattern_entry(entry)));
     for (index, (name, cell)) in
@@ -305,9 +303,8 @@ fn check_export_row(
         ];
         let mut values = types.into_iter().filter_map(|cell_type| cell_type.convert_cell(cell));
         let is_exact = index < KEY_COLUMNS.len() || (!may_have_decimal_commas && is_json(cell));
-        let lacks_pattern = patterns.get(&**name).is_some_and(|pattern| has_lost_pattern(cell, pattern));
         let is_respelled = match index {
-            _ if lacks_pattern && (index < KEY_COLUMNS.len() || !is_json(cell)) => true,
+            _ if patterns.get(&**name).is_some_and(|pattern| has_lost_pattern(cell, pattern)) => true,
             _ if may_be_rounded(cell) => !text_members.contains(cell),
             _ if is_resaved => {
                 is_scientific_notation(cell)
@@ -316,16 +313,13 @@ fn check_export_row(
             0 | 1 => is_scientific_notation(cell),
             _ => is_spreadsheet_boolean(cell) && !text_members.contains(&*parse_column_name(name)),
         };
-        let format_error = || {
-            format!(
-                "a spreadsheet may have changed {cell:?} in column {name:?}; have it read the export's columns as \
-                 text, or pass --text {name:?} to import the cell as it is"
-            )
-        };
-        ensure!(!is_respelled, format_error());
-        creation_error = creation_error.or_else(|| lacks_pattern.then(format_error));
+        ensure!(
+            !is_respelled,
+            "a spreadsheet may have changed {cell:?} in column {name:?}; have it read the export's columns as text, or \
+             pass --text {name:?} to import the cell as it is"
+        );
     }
-    Ok(creation_error)
+    Ok(())
 }
 
 fn is_text_column(name: &str, options: &RowOptions) -> bool {

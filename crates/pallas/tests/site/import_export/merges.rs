@@ -173,19 +173,3 @@ fn a_respelled_id_of_an_export_creates_no_second_record() {
     write_file(&site, "untouched.csv", "_collection,_id,count\nstock,9,2\n");
     assert_eq!(run_import(&site, "--data-dir primary untouched.csv"), [1, 0, 0]);
 }
-
-#[test]
-fn a_shorter_code_in_an_export_is_an_edit_only_if_the_site_has_another_number() {
-    let (site, _primary, _devices) = Site::start(7);
-    write_file(&site, "beds.csv", "id,code\na,007\n");
-    run_import(&site, "--data-dir primary beds.csv");
-    site.run_command("export --data-dir primary --collection beds --output export.csv");
-    let export = std::fs::read_to_string(site.get_path("export.csv")).unwrap();
-    write_file(&site, "respelled.csv", export.replace("007", "7"));
-    write_file(&site, "edited.csv", export.replace("007", "12"));
-
-    for arguments in ["--data-dir primary --update-columns", "--data-dir primary --collection new", "--dry-run"] {
-        site.assert_command_fails(&format!("import {arguments} respelled.csv"), "a spreadsheet may have changed");
-    }
-    assert_eq!(run_import(&site, "--data-dir primary --update-columns edited.csv"), [1, 0, 0]);
-}
