@@ -102,7 +102,12 @@ impl KnownKeys {
         let named = self.keys.iter().filter(|(_, entry)| is_named(&entry.name));
         let unrevoked = Vec::from_iter(named.clone().filter(|(_, entry)| !entry.is_revoked));
         match unrevoked[..] {
-            [(&key, _)] => Ok(key),
+            [(&key, _)] if self.iter_store_keys(key).next().is_none() => Ok(key),
+            [(&key, _)] => bail!(
+                "the data directory of {target:?} has several keys; pass each of them instead, except one that a copy of \
+                 that directory still needs:{}",
+                format_keys(unrevoked.into_iter().chain(self.iter_store_keys(key)))
+            ),
             [] if named.count() > 0 => bail!("every known key with the name {target:?} is revoked already"),
             [] => bail!("no known key has the name {target:?}; check the name on the status page, or pass the key"),
             _ => bail!(
@@ -137,22 +142,10 @@ impl KnownKeys {
         Some(format_keys(self.iter_namesakes(key))).filter(|lines| !lines.is_empty())
     }
 
-    /// Lists the unrevoked keys of the other invitations that the device listed under `key` has used before. Its data
-    /// directory still has them.
-    pub fn list_former_keys(&self, key: PublicKey) -> Vec<PublicKey> {
-        let Some(listed) = self.keys.get(&key).filter(|entry| entry.is_online.is_some()) else { return Vec::new() };
-        let is_former = |entry: &KnownKey| {
-            entry.is_online.is_none()
-                && (listed.is_online == Some(true) || entry.enrolment_position < listed.enrolment_position)
-        };
-        self.iter_store_keys(key).filter(|(_, entry)| is_former(entry)).map(|(&key, _)| key).collect()
-    }
-
-    /// Returns a line for each unrevoked key that the device listed under `key` also has, except `revoked_keys`.
-    pub fn format_store_keys(&self, key: PublicKey, revoked_keys: &[PublicKey]) -> Option<String> {
+    /// Returns a line for each unrevoked key that the device listed under `key` also has.
+    pub fn format_store_keys(&self, key: PublicKey) -> Option<String> {
         self.keys.get(&self.get_device_key(key))?.is_online?;
-        let valid = self.iter_store_keys(key).filter(|(other, _)| !revoked_keys.contains(other));
-        Some(format_keys(valid)).filter(|lines| !lines.is_empty())
+        Some(format_keys(self.iter_store_keys(key))).filter(|lines| !lines.is_empty())
     }
 
     /// Iterates over the unrevoked keys of the other invitations that the store of `key` has used.
@@ -190,7 +183,7 @@ fn format_keys<'a>(keys: impl IntoIterator<Item = (&'a PublicKey, &'a KnownKey)>
     keys.into_iter().map(|(key, entry)| format!("\n  {key} ({})", entry.description)).collect()
 }
 
-pub fn parse_key(text: &str) -> Option<PublicKey> {
+fn parse_key(text: &str) -> Option<PublicKey> {
     hex::FromHex::from_hex(text).ok().map(PublicKey)
 }
 

@@ -4,13 +4,12 @@ use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
 use clap::{ArgGroup, Args};
-use pallas_codec::signing::PublicKey;
 use pallas_net::document::Document;
 use pallas_server::admin::{AdminClient, AdminError};
 use pallas_wire::identity::Revocation;
 
-use super::authority::{Authority, AuthorityArguments};
-use super::revocation_target::{KnownKeys, parse_key};
+use super::authority::AuthorityArguments;
+use super::revocation_target::KnownKeys;
 
 #[derive(Args, Debug)]
 #[command(group(ArgGroup::new("destination").required(true).multiple(true)))]
@@ -61,20 +60,9 @@ impl RevokeArguments {
             Some(_) => println!("Key {key} is revoked. The devices hold the revocation, so it survives a rebuild."),
             None => println!("It takes effect when the site runs `pallas revoke --apply FILE --data-dir DIR`."),
         }
-        // A name denotes a device with all its keys, and a key only itself.
-        let mut former_keys = Vec::new();
-        if let (Some(authority), Some(server), None) = (&authority, &mut server, parse_key(&target)) {
-            former_keys = known_keys.list_former_keys(key);
-            for (index, &former_key) in former_keys.iter().enumerate() {
-                revoke_former_key(authority, server, former_key).with_context(|| {
-                    let lines = String::from_iter(former_keys[index..].iter().map(|key| format!("\n  {key}")));
-                    format!("the device also has these keys; revoke them too:{lines}")
-                })?;
-            }
-        }
-        if let Some(lines) = known_keys.format_store_keys(key, &former_keys) {
+        if let Some(lines) = known_keys.format_store_keys(key) {
             let message = format!("the device still has access by another invitation; revoke these too:{lines}");
-            ensure!(authority.is_some() && parse_key(&target).is_some(), message);
+            ensure!(authority.is_some(), message);
             eprintln!("warning: {message}");
         }
         if authority.is_none() {
@@ -86,11 +74,4 @@ impl RevokeArguments {
         }
         Ok(())
     }
-}
-
-fn revoke_former_key(authority: &Authority, server: &mut AdminClient, key: PublicKey) -> anyhow::Result<()> {
-    let revocation = authority.sign_revocation(key)?;
-    server.revoke_key(revocation.clone())?;
-    println!("Key {key}, of a former invitation of that device, is revoked too.");
-    authority.record_revocation(&revocation)
 }

@@ -191,7 +191,12 @@ fn a_renamed_device_keeps_no_access_by_a_former_invitation() {
         restart_device(index, invitation, |device| drop(device.save_write("PUT", "stock/ors", &json!({}))));
     }
 
-    site.run_command(&format!("revoke store {FLEET} --data-dir primary"));
+    let refusal = site.create_command(&format!("revoke store {FLEET} --data-dir primary")).output().unwrap();
+    assert!(!refusal.status.success());
+    assert_eq!(primary.get_status()["revoked_keys"], json!([]));
+    for key in String::from_utf8(refusal.stderr).unwrap().split_whitespace().filter(|word| word.len() == 64) {
+        site.run_command(&format!("revoke {key} {FLEET} --data-dir primary"));
+    }
 
     assert_eq!(primary.get_status()["revoked_keys"].as_array().unwrap().len(), 3);
     restart_device(0, "ward", assert_blocked);
