@@ -301,7 +301,9 @@ impl CacheEntry {
                         position.inspect(|&position| self.record_saved_edit(write, position));
                         let may_be_rejected = position.is_none() && (write.is_batch || change.if_version.is_some());
                         if may_be_rejected && change.operation == Operation::Patch {
-                            let versions = [self.overlay.patched_version, change.if_version.or(change.read_version)];
+                            // A read that showed version 0 would let later writes pass over a removal.
+                            let read_version = change.read_version.filter(|version| version.0 > 0);
+                            let versions = [self.overlay.patched_version, change.if_version.or(read_version)];
                             self.overlay.patched_version = versions.into_iter().flatten().min();
                         }
                     }

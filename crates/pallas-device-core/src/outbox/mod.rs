@@ -268,9 +268,11 @@ fn load_receipt_row(storage: &dyn Storage, index: u64) -> Result<Option<ReceiptR
     Ok(row.filter(|row| is_possible_id(index, row.receipt.write_id)))
 }
 
-/// Returns the position in the stored receipt of the write at `index`, whatever its generation.
+/// Returns the position in the stored receipt of the write at `index`, whatever its generation, if it took effect.
 pub fn load_receipt_position(storage: &dyn Storage, index: u64) -> Result<Option<WritePosition>, StorageError> {
-    Ok(load_receipt_row(storage, index)?.map(|row| row.receipt.position))
+    Ok(load_receipt_row(storage, index)?
+        .filter(|row| row.receipt.outcome.is_effective())
+        .map(|row| row.receipt.position))
 }
 
 /// Returns whether `index` leaves space for the earlier writes of the producer of `id`.
