@@ -39,6 +39,8 @@ these by reading or saw them once, and none has a test.
 - If a site is too full for the origins of a restored tail, and its server dies after the first seal, that tail keeps its wrong outcomes.
 - With `--defer-attachments`, a rebuild frees an older copy before the new one is complete. `has_safe_margin` trusts holders with silent damage.
 - After an order has given up attachments, `export` does not warn that they lack their bytes.
+- In two runs of one random history, an import and a salvage dropped three of an attachment's four listed overwrites.
+- A patch under a scalar that another device has made an object is `applied`.
 - The import of a history revives erased empty attachments. A drill passes on a deposed server with nothing sealed. A former primary's export may include discarded batches.
 
 No fix was tried for these known issues:
@@ -56,4 +58,4 @@ No fix was tried for these known issues:
 
 Time slots settle six of the seven known seeds with hidden stations, but are [not in the product](uplink-slots.md).
 
-Gaps in the checks: the salvage comparison skips the records that an unapplied batch links to a contested one, so a batch that is wrongly left unapplied exempts itself, and the simulator's rule F5 lets a correction drop an edit that a marker covers. Also, the simulator treats keyless markers as equivalent. The answers model does not check the value of `edit_position`.
+Gaps in the checks: the salvage comparison skips the records that an unapplied batch links to a contested one, so a batch that is wrongly left unapplied exempts itself, and the simulator's rule F5 lets a correction drop an edit that a marker covers. Only a simulated test bounds the bytes that an old disk downloads; the real one bounds those that it writes. Also, the simulator treats keyless markers as equivalent. The answers model does not check the value of `edit_position`.
