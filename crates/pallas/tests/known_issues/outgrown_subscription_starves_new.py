@@ -35,7 +35,7 @@ def subscribe_to_patients(phone: Node) -> bool:
 
 
 with Site() as site:
-    _, (author, *_) = site.start_primary_and_devices(7, "512MB")
+    primary, (author, *_) = site.start_primary_and_devices(7, "512MB")
     save_batch(author, "visits", range(2000))
     save_batch(author, "patients", range(400))
     control, phone = site.create_device("control", "24MB"), site.create_device("phone")

@@ -36,6 +36,6 @@ def run_edits(site: Site, other: Node, name: str, has_rejected_write: bool) -> l
 
 
 with Site(FAST_SEAL) as site:
-    _, (other, *_) = site.start_primary_and_devices(7)
+    primary, (other, *_) = site.start_primary_and_devices(7)
     require_equal("without a rejected write", ["applied", "conflict"], run_edits(site, other, "control", False))
     check_equal("after a rejected write", ["applied", "conflict"], run_edits(site, other, "phone", True))
