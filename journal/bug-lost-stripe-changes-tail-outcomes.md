@@ -15,5 +15,6 @@
 - **Open:** a batch stays a listed conflict if it depends on a record that the same tail has erased (seed 248).
   Of the seeds 1000 to 1499, three end with other open conflicts than the branch. In 1044, a resolution has succeeded only
   without the stripe, and stays. The causes of 1016, which also fails without a restored tail, and of 1397 are unknown.
+- **Regression:** `failed_batch_undoes_tail_creation`. The fix stays, because that case lists both values, and the old bug was silent.
 - **Cost:** one origin for each change of the tail. The first seal waits for them, for at most 20 s. If a site is too full for
   them that long, and its server dies between that seal and the origins, the outcomes stay.

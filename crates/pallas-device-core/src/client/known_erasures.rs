@@ -74,7 +74,7 @@ impl KnownErasures {
     fn list_informed_writes(&self, outbox: &Outbox, branch: BranchId) -> Vec<InformedWrites> {
         let mut ranges = Vec::<InformedWrites>::new();
         for index in outbox.indexes() {
-            let marker = self.find_marker(index).filter(|marker| marker.branch == branch);
+            let marker = self.find_marker(index).filter(|marker| marker.branch == branch && marker.position.0 > 0);
             let (Some(marker), id) = (marker, outbox.get_write_id(index)) else { continue };
             match ranges.last_mut() {
                 Some(last) if (last.first.producer, last.marker) == (id.producer, marker) => {

@@ -123,7 +123,7 @@ fn a_device_reports_the_markers_that_the_writes_of_another_branch_knew_of() {
 
     let ranges = fixture.server.informed_writes.iter();
     let actual = ranges.map(|range| (range.first.sequence, range.last_sequence, range.marker.position.0));
-    assert_eq!(Vec::from_iter(actual), [(1, 1, 0), (2, 3, 5), (4, 4, 9)]);
+    assert_eq!(Vec::from_iter(actual), [(2, 3, 5), (4, 4, 9)]);
     assert_eq!(fixture.server.log.len(), 4);
 }
 

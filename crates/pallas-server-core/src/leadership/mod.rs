@@ -315,14 +315,10 @@ impl Leadership {
             (ClientRequest::WatchSealed(position), ..) => {
                 self.notices.watch_sealed(context, &self.roster, connection, position);
             }
-            (ClientRequest::FindSharedPosition { branch, mut informed_writes }, Phase::Serving(service), _)
+            (ClientRequest::FindSharedPosition { branch, informed_writes }, Phase::Serving(service), _)
                 if !is_revoked =>
             {
                 let shared = BranchPosition { branch, position: self.proposer.find_shared_position(branch) };
-                // The log has all markers up to `shared`, unless it has lost stripes.
-                let mut reports = self.proposer.newest_value().loss_reports.iter();
-                let has_lost_stripes = reports.any(|report| !report.incomplete_ranges.is_empty());
-                informed_writes.retain(|range| has_lost_stripes || range.marker.position > shared.position);
                 service.report_shared_position(connection, shared, informed_writes);
             }
             (ClientRequest::CheckSalvage, ..) => self.report_pending_salvage(context, connection),

@@ -31,9 +31,10 @@ impl InformedOutboxes {
         shared: BranchPosition,
         mut ranges: Vec<InformedWrites>,
     ) -> Option<AdmittedWrite> {
+        ranges.retain(|range| range.marker.position > shared.position);
         let list = create_annotation_write(&ranges);
         self.pending_replies.push((connection, shared, list.as_ref().map(|list| list.write.id)));
-        ranges.retain(|range| range.marker.position.0 > 0 && !self.ranges.contains(range));
+        ranges.retain(|range| !self.ranges.contains(range));
         self.ranges.extend(ranges);
         list
     }

@@ -9,7 +9,6 @@ use pallas_codec::entry::{LogEntry, Operation, Outcome, RecordKey, WritePosition
 use pallas_wire::attachment::Attachment;
 use pallas_wire::collection::{CHUNK_COLLECTION, ERASURE_COLLECTION, is_reserved_collection};
 use pallas_wire::erasure::{BranchPosition, ErasureMarker, ErasureReason, InformedWrites};
-use pallas_wire::ids::is_same_branch;
 use pallas_wire::write::{AdmittedWrite, Change};
 
 use super::effects::is_edit;
@@ -32,15 +31,9 @@ pub(super) struct BranchErasure {
     may_be_known: bool,
     /// Each with the position of its first write in this log.
     informed_writes: Vec<(InformedWrites, Option<WritePosition>)>,
-    /// The exceptions to `may_be_known` for the marker of a lost stripe: their authors had not heard of it.
-    uninformed_writes: Vec<InformedWrites>,
 }
 
 impl BranchErasure {
-    fn may_be_known_to_author(&self, entry: &LogEntry) -> bool {
-        self.may_be_known && !self.uninformed_writes.iter().any(|range| range.contains(entry.write_id))
-    }
-
     pub fn is_known_to_author(&self, &LogEntry { write_id, position, .. }: &LogEntry) -> bool {
         position > self.position
             || self.informed_writes.iter().any(|(range, first_position)| {
@@ -60,18 +53,13 @@ impl Replay {
         origins: &[BranchPosition],
     ) -> Result<BranchErasure, QueryFailure> {
         let erasure = self.erasures.index.find_erasure(key);
-        let has_other_erasure =
-            erasure.is_some_and(|erasure| self.origins.find_marker_rank(erasure.write_id) != Some(rank));
-        let may_be_known = rank.position <= self.fork.position || has_other_erasure;
-        let is_uninformed = |InformedWrites { marker, .. }: &InformedWrites| {
-            !has_other_erasure && is_same_branch(marker.branch, self.fork.branch) && marker.position < rank.position
-        };
-        let uninformed_writes = self.informed_writes.items.iter().copied().filter(is_uninformed).collect();
+        let may_be_known = rank.position <= self.fork.position
+            || erasure.is_some_and(|erasure| self.origins.find_marker_rank(erasure.write_id) != Some(rank));
         let mut informed_writes = Vec::new();
         for &range in self.iter_informed_writes(rank, origins) {
             informed_writes.push((range, find_receipt(run_query, range.first)?.map(|receipt| receipt.position)));
         }
-        Ok(BranchErasure { rank, position: WritePosition(u64::MAX), may_be_known, informed_writes, uninformed_writes })
+        Ok(BranchErasure { rank, position: WritePosition(u64::MAX), may_be_known, informed_writes })
     }
 
     /// Returns the branch's newest marker of `key` that this log has.
@@ -112,15 +100,8 @@ impl Replay {
                 continue;
             }
             let is_record = !is_reserved_collection(&entry.key.collection);
-            // An outbox has logged a value that the branch had removed from the same write (rule E4).
-            let is_filtered_in_branch = logged
-                .get_origin()
-                .is_some_and(|origin| origin.operation == Operation::Delete && origin.outcome == Outcome::Erased);
             let is_covered = match logged.get_rank() {
-                Some(rank) => {
-                    !entry.value.is_empty()
-                        && (is_filtered_in_branch || rank.certainly_precedes(erasure.rank, self.fork.position))
-                }
+                Some(rank) => !entry.value.is_empty() && rank.certainly_precedes(erasure.rank, self.fork.position),
                 None if logged.source == Source::Correction || erasure.is_known_to_author(entry) => false,
                 None if is_record
                     && reverting_device.is_some_and(|device| {
@@ -130,16 +111,13 @@ impl Replay {
                 {
                     true
                 }
-                None => later_editors.as_ref().map_or(
-                    has_covered_value || !erasure.may_be_known_to_author(entry),
-                    |editors| {
-                        // Its author has not read the later record.
-                        is_record
-                            && !erasure.may_be_known_to_author(entry)
-                            && (entry.operation, entry.outcome) == (Operation::Put, Outcome::Overwrote)
-                            && editors.iter().all(|&device| device == &*entry.device)
-                    },
-                ),
+                None => later_editors.as_ref().map_or(has_covered_value || !erasure.may_be_known, |editors| {
+                    // Its author has not read the later record.
+                    is_record
+                        && !erasure.may_be_known
+                        && (entry.operation, entry.outcome) == (Operation::Put, Outcome::Overwrote)
+                        && editors.iter().all(|&device| device == &*entry.device)
+                }),
             };
             let is_logged_again = || changes.contains(&(derive_write_id(entry.write_id, &entry.key), &entry.value));
             if is_covered || is_edit(entry.operation) && has_covered_value && is_logged_again() {

@@ -541,39 +541,3 @@ fn informed_writes_that_met_the_erased_value_are_applied_unless_they_replace_ano
         }
     }
 }
-
-#[test]
-fn the_marker_of_a_lost_stripe_erases_only_the_writes_whose_authors_had_not_heard_of_it() {
-    for (is_informed, is_old_value_lost) in [(false, true), (false, false), (true, true), (true, false)] {
-        let (mut log, mut branch, _) = create_fork();
-        let earlier_state = branch.clone();
-        branch.erase_patient();
-        branch.save_change("2", Put, "{}");
-        log.entries.retain(|_| !is_old_value_lost);
-        log.entries.extend(branch.entries.last().cloned());
-        for changes in [vec![create_change(Put, r#"{"note":"new"}"#, None, None)], create_photo_changes("new").into()] {
-            save_informed_write(&mut log, if is_informed { &branch } else { &earlier_state }, changes);
-        }
-
-        salvage_branch(&mut log, &branch, branch.get_position());
-
-        assert_eq!(
-            [log.has_patient("new"), log.has_text("new"), log.has_text("old")],
-            [is_informed, is_informed, false]
-        );
-    }
-}
-
-#[test]
-fn a_value_that_the_branch_has_filtered_is_erased_if_its_outbox_returns_first() {
-    let (mut log, mut branch, fork_position) = create_fork();
-    branch.erase_patient();
-    log.save_change("1", Put, r#"{"note":"old"}"#);
-    let mut offered = read_stripes(&log, 1..=log.get_position().0).pop().unwrap().admitted;
-    WriteFilter::new(branch.entries.get_erasures()).filter_write(&mut offered, |_, _| false);
-    branch.append_writes(&[offered]);
-
-    salvage_branch(&mut log, &branch, fork_position);
-
-    assert!(log.read_value(create_key("1")).is_none() && !log.has_text("old"));
-}
