@@ -1,8 +1,8 @@
 //! The errors that an app can get from its device.
 
+use pallas_model::record::InvalidChange;
 use pallas_wire::client_message::ReadRefusal;
 use pallas_wire::query::QueryError;
-use pallas_wire::record::InvalidChange;
 
 use crate::storage::StorageError;
 

@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use pallas_codec::entry::{WriteId, WritePosition};
 use pallas_codec::hash::Hash;
+use pallas_model::erasure::ErasureIndex;
 use pallas_wire::client_message::{ReadAnswer, ReadRequest};
-use pallas_wire::erasure::ErasureIndex;
 use pallas_wire::genesis::Genesis;
 use pallas_wire::identity::{Access, Peer};
 use pallas_wire::ids::{BatchPosition, ConnectionId, Epoch};

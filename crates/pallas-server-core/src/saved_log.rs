@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use pallas_codec::block::Dictionary;
 use pallas_codec::entry::{WriteId, WritePosition};
+use pallas_model::erasure::ErasureIndex;
 use pallas_wire::client_message::{ReadAnswer, ReadRequest};
-use pallas_wire::erasure::ErasureIndex;
 use pallas_wire::identity::Access;
 use pallas_wire::query::QueryAnswer;
 use pallas_wire::write::{AdmittedWrite, Receipt};
@@ -77,8 +77,8 @@ mod memory {
     use std::collections::BTreeMap;
 
     use pallas_codec::entry::LogEntry;
-    use pallas_wire::execution::{QuerySource, answer_from_log};
-    use pallas_wire::record::append_writes;
+    use pallas_model::execution::{QuerySource, answer_from_log};
+    use pallas_model::record::append_writes;
 
     use super::*;
 

@@ -14,8 +14,8 @@ use crate::bounded::deserialize_bounded;
 use crate::erasure::{BranchPosition, InformedWrites, UntaggedPosition};
 use crate::ids::BranchId;
 use crate::query::{Query, QueryAnswer, QueryResult};
-use crate::record::UntaggedProducers;
 use crate::transport::Priority;
+use crate::untagged_producers::UntaggedProducers;
 use crate::write::{Receipt, Write};
 
 /// The limit on the ids in one [`ClientRequest::Inquire`].

@@ -1,4 +1,4 @@
-//! The types that servers and devices share: ids, messages, the register value, stripes, writes and their semantics.
+//! The types that servers and devices share: ids, messages, the register value, stripes, writes and queries.
 
 pub mod acceptor_message;
 pub mod airtime;
@@ -10,7 +10,6 @@ pub mod collection;
 pub mod compatibility;
 pub mod epoch_certificate;
 pub mod erasure;
-pub mod execution;
 pub mod forced_recovery;
 pub mod genesis;
 pub mod holder_message;
@@ -18,15 +17,14 @@ pub mod identity;
 pub mod ids;
 pub mod index;
 pub mod message;
-pub mod panic_guard;
 pub mod position_set;
 pub mod query;
 pub mod quorum;
-pub mod record;
 pub mod register;
 pub mod simulation;
 pub mod status;
 pub mod stripe;
 pub mod time;
 pub mod transport;
+pub mod untagged_producers;
 pub mod write;

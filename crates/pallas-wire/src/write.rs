@@ -149,11 +149,11 @@ impl AdmittedWrite {
         self.authorization == Authorization::Refused
     }
 
-    pub(crate) fn has_legacy_rules(&self) -> bool {
+    pub fn has_legacy_rules(&self) -> bool {
         self.get_rules() == Rules::V0_1
     }
 
-    pub(crate) fn get_rules(&self) -> Rules {
+    pub fn get_rules(&self) -> Rules {
         match self.authorization {
             Authorization::PermittedByLegacyRules => Rules::V0_1,
             Authorization::PermittedForStore { .. } | Authorization::Salvaged { .. } => Rules::V0_4,
@@ -207,7 +207,7 @@ impl Authorization {
 
 /// The release whose rules decide the outcome of a write (rule W6).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Rules {
+pub enum Rules {
     V0_1,
     V0_2,
     V0_4,

@@ -36,7 +36,7 @@ fn run_command() -> anyhow::Result<()> {
 }
 
 fn main() -> ExitCode {
-    pallas_wire::panic_guard::abort_on_uncaught_panic();
+    pallas_model::panic_guard::abort_on_uncaught_panic();
     match run_command() {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {

@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use pallas_codec::entry::{Operation, RecordKey, WritePosition};
+use pallas_model::record::{OperationConflict, apply_operations, are_records_equal};
 use pallas_wire::collection::ATTACHMENT_COLLECTION;
 use pallas_wire::query::Record;
-use pallas_wire::record::{OperationConflict, apply_operations, are_records_equal};
 use pallas_wire::write::{Change, Receipt, Write};
 use serde::{Deserialize, Serialize};
 

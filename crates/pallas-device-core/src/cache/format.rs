@@ -2,8 +2,9 @@
 
 use pallas_codec::entry::{RecordKey, WritePosition};
 use pallas_codec::versioned::{Format, migrate};
+use pallas_model::index::TermRange;
 use pallas_wire::collection::is_reserved_collection;
-use pallas_wire::index::{IndexDefinition, TermRange};
+use pallas_wire::index::IndexDefinition;
 use serde::Deserialize;
 
 use super::entry::{CacheEntry, CachedState, ReadMarks, Snapshot};

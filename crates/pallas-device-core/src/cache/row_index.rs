@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use pallas_model::index::IndexEvaluation;
 use pallas_wire::index::{IndexCursor, IndexDefinition};
 use pallas_wire::query::SortOrder;
 

@@ -4,9 +4,11 @@ use std::ops::Bound;
 
 use bytes::Bytes;
 use pallas_codec::entry::{Operation, RecordKey};
+use pallas_model::index::IndexEvaluation;
+use pallas_model::index::TermMatcher;
 use pallas_wire::compatibility::Release;
 use pallas_wire::identity::Access;
-use pallas_wire::index::{IndexCursor, IndexDefinition, IndexTerm, TermMatcher};
+use pallas_wire::index::{IndexCursor, IndexDefinition, IndexTerm};
 use pallas_wire::query::{QueryError, Selection, SortOrder};
 use serde::{Deserialize, Serialize};
 
@@ -149,7 +151,7 @@ impl PageRange {
         let create_term_row = |term: &IndexTerm| IndexCursor { term: term.clone(), id: String::new() };
         let mut ranges = match &self.selector {
             Selector::Prefix { prefix, .. } => {
-                vec![(create_id_row(prefix.clone()), create_id_row(pallas_wire::record::get_prefix_end(prefix)))]
+                vec![(create_id_row(prefix.clone()), create_id_row(pallas_model::record::get_prefix_end(prefix)))]
             }
             Selector::Index { matcher, .. } => matcher
                 .get_ranges()

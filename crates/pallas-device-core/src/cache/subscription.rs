@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use pallas_codec::entry::{RecordKey, WritePosition};
+use pallas_model::index::IndexEvaluation;
 use pallas_wire::compatibility::Release;
 use pallas_wire::index::IndexCursor;
 use pallas_wire::query::{Query, Selection, SortOrder};

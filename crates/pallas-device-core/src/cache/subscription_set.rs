@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 
 use pallas_codec::entry::{LogEntry, Operation, RecordKey, WritePosition};
+use pallas_model::record::validate_collection;
 use pallas_wire::collection::{INDEX_COLLECTION, is_reserved_collection};
 use pallas_wire::compatibility::Release;
 use pallas_wire::query::{QueryResult, Selection};
-use pallas_wire::record::validate_collection;
 use pallas_wire::time::Instant;
 
 use super::format::load_progress_row;

@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use itertools::Itertools;
 use pallas_codec::entry::RecordKey;
+use pallas_model::record::parse_index_definition;
 use pallas_wire::client_message::{ReadRefusal, SiteState};
 use pallas_wire::collection::INDEX_COLLECTION;
-use pallas_wire::index::IndexDefinition;
 use pallas_wire::query::{Query, QueryAnswer, QueryError, QueryResult};
 use pallas_wire::time::Instant;
 
@@ -149,7 +149,7 @@ impl Client {
         let key = RecordKey { collection: INDEX_COLLECTION.into(), id: name.clone() };
         let mut entry = self.cache.load_entry(storage, &key)?;
         self.overlay.apply_outbox(storage, &self.outbox, &mut entry)?;
-        let definition = entry.state.value().and_then(|value| IndexDefinition::parse(value).ok());
+        let definition = entry.state.value().and_then(|value| parse_index_definition(value).ok());
         let is_changed = entry.state != CachedState::Unknown && definition.as_ref() != used_definition;
         if is_changed && entry.overlay.is_replaced && *consistency != Consistency::Confirmed {
             let create_error = if definition.is_some() { QueryError::IndexBuilding } else { QueryError::UnknownIndex };

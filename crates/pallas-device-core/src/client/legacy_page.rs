@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use itertools::Itertools;
+use pallas_model::index::IndexEvaluation;
 use pallas_wire::query::{Page, QueryResult};
 
 use super::Client;

@@ -4,10 +4,10 @@ use std::collections::BTreeSet;
 
 use itertools::Itertools;
 use pallas_codec::entry::{LogEntry, Operation, RecordKey};
+use pallas_model::record::apply_operations;
+use pallas_model::record::parse_index_definition;
 use pallas_wire::collection::{ATTACHMENT_COLLECTION, INDEX_COLLECTION};
-use pallas_wire::index::IndexDefinition;
 use pallas_wire::query::{Conflict, Page, Query, QueryResult};
-use pallas_wire::record::apply_operations;
 use pallas_wire::simulation::Mutation;
 
 use super::Client;
@@ -75,7 +75,7 @@ impl Client {
         };
         let key = RecordKey { collection: INDEX_COLLECTION.into(), id: name.clone() };
         let entry = self.cache.load_entry(storage, &key)?;
-        let cached = entry.state.value().and_then(|value| IndexDefinition::parse(value).ok());
+        let cached = entry.state.value().and_then(|value| parse_index_definition(value).ok());
         Ok((cached.as_ref() != Some(definition) && !observation.entries.contains_key(&key)).then_some(key))
     }
 

@@ -8,8 +8,9 @@ use std::collections::BTreeMap;
 
 use itertools::Itertools;
 use pallas_codec::entry::{RecordKey, WritePosition};
+use pallas_model::record::parse_index_definition;
 use pallas_wire::collection::INDEX_COLLECTION;
-use pallas_wire::index::{IndexCursor, IndexDefinition};
+use pallas_wire::index::IndexCursor;
 use pallas_wire::query::{Page, Query, QueryError, Selection, SortOrder};
 use pallas_wire::simulation::Mutation;
 
@@ -139,7 +140,7 @@ impl Client {
         if has_overlay {
             self.overlay.apply_outbox(storage, &self.outbox, &mut entry)?;
         }
-        let definition = entry.state.value().map(|value| IndexDefinition::parse(value)).transpose()?;
+        let definition = entry.state.value().map(|value| parse_index_definition(value)).transpose()?;
         Ok(Selector::new(selection, definition)?)
     }
 

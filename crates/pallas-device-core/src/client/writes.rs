@@ -3,9 +3,9 @@
 use std::collections::BTreeSet;
 
 use pallas_codec::entry::{RecordKey, WriteId, WritePosition};
+use pallas_model::record::validate_change;
 use pallas_wire::attachment::is_progress_key;
 use pallas_wire::query::{MAX_PAGE_BYTES, MAX_PAGE_ITEMS, Page};
-use pallas_wire::record::validate_change;
 use pallas_wire::simulation::Mutation;
 use pallas_wire::write::{Change, MAX_BATCH_CHANGES, MAX_WRITE_BYTES, Receipt, Write};
 

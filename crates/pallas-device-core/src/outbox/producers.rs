@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use pallas_codec::entry::{ProducerId, WriteId};
-use pallas_wire::record::UntaggedProducers;
+use pallas_wire::untagged_producers::UntaggedProducers;
 
 use crate::rows::{load_row, store_row};
 use crate::storage::{Storage, StorageError, Table};

@@ -3,14 +3,14 @@ use std::time::Duration;
 
 use pallas_codec::entry::{LogEntry, Operation, RecordKey, WriteId, WritePosition};
 use pallas_codec::signing::SigningKey;
+use pallas_model::execution::answer_from_log;
+use pallas_model::record::{Evaluator, append_writes};
 use pallas_wire::client_message::{ClientReply, ClientRequest, ReadAnswer, ReadRequest, SiteNotice, SiteState};
 use pallas_wire::compatibility::FormatLevel;
 use pallas_wire::erasure::{BranchPosition, InformedWrites};
-use pallas_wire::execution::answer_from_log;
 use pallas_wire::identity::{Peer, Role};
 use pallas_wire::ids::Epoch;
 use pallas_wire::query::Query;
-use pallas_wire::record::{Evaluator, append_writes};
 use pallas_wire::time::Instant;
 use pallas_wire::write::{AdmittedWrite, Change, Receipt, Write};
 use rand::SeedableRng;

@@ -5,7 +5,7 @@ use pallas_codec::entry::Outcome::{Applied, Conflict, Overwrote};
 use pallas_codec::entry::{Outcome, ProducerId, WriteId, WritePosition};
 use pallas_wire::client_message::{ClientReply, ClientRequest};
 use pallas_wire::query::Query;
-use pallas_wire::record::UntaggedProducers;
+use pallas_wire::untagged_producers::UntaggedProducers;
 use pallas_wire::write::{Change, Write};
 use serde_json::{Value, json};
 

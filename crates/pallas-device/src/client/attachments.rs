@@ -13,11 +13,11 @@ use pallas_device_core::recent_uploads::load_upload_state;
 use pallas_device_core::{
     ClientError, Consistency, Read, ReadValue, RecordView, Source, UploadPart, UploadState, UploadStep,
 };
+use pallas_model::record::validate_key;
 pub use pallas_wire::attachment::{ATTACHMENT_CHUNK_BYTES, Attachment, AttachmentKey, MAX_ATTACHMENT_BYTES};
 use pallas_wire::attachment::{MAX_NAME_BYTES, create_descriptor_prefix};
 use pallas_wire::collection::{ATTACHMENT_COLLECTION, CHUNK_COLLECTION};
 use pallas_wire::query::{Page, Query};
-use pallas_wire::record::validate_key;
 use pallas_wire::write::{Change, MAX_SMALL_ATTACHMENT_BYTES};
 use tokio::sync::oneshot;
 

@@ -2,9 +2,9 @@
 
 use pallas_codec::entry::{LogEntry, WritePosition};
 use pallas_device_core::{ClientError, Consistency, PartialPages, Read, ReadOutput, ReadValue, RecordView, Source};
+use pallas_model::record::{validate_collection, validate_key};
 use pallas_wire::collection::ATTACHMENT_COLLECTION;
 use pallas_wire::query::{ChangeFilter, Conflict, Page, Query, QueryError, SortOrder};
-use pallas_wire::record::{validate_collection, validate_key};
 
 use super::{Device, STORAGE_TIMEOUT, create_key};
 use crate::runtime::Command;

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use pallas_codec::compression::{compress, decompress};
 use pallas_codec::entry::{LogEntry, WritePosition};
 use pallas_codec::hash::Hash;
-use pallas_wire::erasure::{ErasureIndex, remove_value};
+use pallas_model::erasure::{ErasureIndex, remove_value};
 use pallas_wire::query::{Query, QueryResult};
 use pallas_wire::stripe::{FragmentId, StripeContent};
 use serde::Serialize;

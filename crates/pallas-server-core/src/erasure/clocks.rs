@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pallas_codec::entry::{LogEntry, WriteId, WritePosition};
+use pallas_model::execution::QuerySource;
 use pallas_wire::collection::{ENROLMENT_COLLECTION, ERASURE_COLLECTION};
-use pallas_wire::execution::QuerySource;
 use pallas_wire::query::ChangeFilter;
 use pallas_wire::write::IMPORT_DEVICE_NAME;
 

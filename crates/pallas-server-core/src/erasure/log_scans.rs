@@ -1,8 +1,8 @@
 //! Scans that, unlike queries, include deleted keys and erased values.
 
 use pallas_codec::entry::{LogEntry, Operation, RecordKey, WritePosition};
+use pallas_model::execution::QuerySource;
 use pallas_wire::collection::ERASURE_COLLECTION;
-use pallas_wire::execution::QuerySource;
 use pallas_wire::query::{ChangeFilter, SortOrder};
 
 /// Lists the keys of `collection` whose ids start with `prefix`.

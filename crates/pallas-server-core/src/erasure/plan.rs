@@ -4,10 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use pallas_codec::entry::{LogEntry, Operation, ProducerId, RecordKey, WriteId, WritePosition};
+use pallas_model::erasure::ErasureIndex;
+use pallas_model::execution::QuerySource;
 use pallas_wire::attachment::{Attachment, create_descriptor_prefix, get_progress_id, is_progress_key};
 use pallas_wire::collection::{ATTACHMENT_COLLECTION, CHUNK_COLLECTION, get_owning_collection, is_reserved_collection};
-use pallas_wire::erasure::{ErasureIndex, ErasureMarker, ErasureReason, ErasureTarget};
-use pallas_wire::execution::QuerySource;
+use pallas_wire::erasure::{ErasureMarker, ErasureReason, ErasureTarget};
 use pallas_wire::identity::Access;
 use pallas_wire::write::{AdmittedWrite, Change, Write};
 use rand::Rng;

@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use pallas_codec::entry::{LogEntry, Operation, RecordKey, WritePosition};
 use pallas_codec::hash::Hash;
+use pallas_model::execution::QuerySource;
 use pallas_wire::collection::{CHUNK_COLLECTION, is_reserved_collection};
 use pallas_wire::erasure::ErasureMarker;
-use pallas_wire::execution::QuerySource;
 use pallas_wire::query::ChangeFilter;
 use pallas_wire::write::{AdmittedWrite, Change};
 use rand::SeedableRng;
@@ -110,8 +110,9 @@ fn list_erased_keys<S: QuerySource + ?Sized>(
 
 #[cfg(test)]
 mod tests {
-    use pallas_wire::erasure::{ErasureReason, remove_value};
-    use pallas_wire::record::append_writes;
+    use pallas_model::erasure::remove_value;
+    use pallas_model::record::append_writes;
+    use pallas_wire::erasure::ErasureReason;
 
     use super::*;
 

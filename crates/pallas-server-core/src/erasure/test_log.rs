@@ -3,12 +3,12 @@
 use bytes::Bytes;
 use pallas_codec::entry::{LogEntry, Operation, ProducerId, RecordKey, WriteId, WritePosition};
 use pallas_codec::hash::Hash;
+use pallas_model::execution::{QuerySource, answer_from_log};
+use pallas_model::record::{LogReader, append_writes};
 use pallas_wire::attachment::{Attachment, AttachmentKey};
 use pallas_wire::erasure::ErasureTarget;
-use pallas_wire::execution::{QuerySource, answer_from_log};
 use pallas_wire::identity::Access;
 use pallas_wire::query::{Query, QueryResult};
-use pallas_wire::record::{LogReader, append_writes};
 use pallas_wire::write::{AdmittedWrite, Change, Write};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;

@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
 
 use pallas_codec::entry::WriteId;
+use pallas_model::erasure::ErasureIndex;
 use pallas_wire::acceptor_message::{AcceptorRequest, UnlistedExtents};
 use pallas_wire::compatibility::Feature;
-use pallas_wire::erasure::ErasureIndex;
 use pallas_wire::forced_recovery::RecoveryRequest;
 use pallas_wire::ids::Member;
 use pallas_wire::quorum::{Ensemble, MIN_ENSEMBLE_SIZE};

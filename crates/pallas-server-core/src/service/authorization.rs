@@ -47,11 +47,11 @@ pub fn is_result_permitted(access: &Access, result: &QueryResult) -> bool {
 #[cfg(test)]
 mod tests {
     use pallas_codec::entry::{Operation, WriteId, WritePosition};
+    use pallas_model::execution::answer_from_log;
+    use pallas_model::record::append_writes;
     use pallas_wire::collection::{CHUNK_COLLECTION, INDEX_COLLECTION};
-    use pallas_wire::execution::answer_from_log;
     use pallas_wire::index::IndexCondition;
     use pallas_wire::query::SortOrder;
-    use pallas_wire::record::append_writes;
     use pallas_wire::write::{AdmittedWrite, Change};
 
     use super::*;

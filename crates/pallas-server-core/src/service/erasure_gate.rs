@@ -6,10 +6,11 @@
 use std::collections::BTreeMap;
 
 use pallas_codec::entry::{WriteId, WritePosition};
+use pallas_model::erasure::{Erasure, ErasureIndex, WriteFilter};
 use pallas_wire::attachment::is_progress_key;
 use pallas_wire::client_message::NEXT_WRITE_PRODUCER;
 use pallas_wire::compatibility::{Feature, FormatLevel};
-use pallas_wire::erasure::{BranchPosition, Erasure, ErasureIndex, ErasureMarker, WriteFilter, is_marker_write};
+use pallas_wire::erasure::{BranchPosition, ErasureMarker, is_marker_write};
 use pallas_wire::identity::Peer;
 use pallas_wire::ids::ConnectionId;
 use pallas_wire::simulation::{Mutation, RareState};
@@ -237,12 +238,12 @@ fn insert_marker(index: &mut ErasureIndex, write: &Write, receipt: Option<&Recei
 mod tests {
     use pallas_codec::entry::{Operation, Outcome, ProducerId, RecordKey};
     use pallas_codec::signing::PublicKey;
+    use pallas_model::record::append_writes;
     use pallas_wire::client_message::{ClientRequest, ReadRequest};
     use pallas_wire::collection::ERASURE_COLLECTION;
     use pallas_wire::erasure::{ErasureReason, compute_key_digest};
     use pallas_wire::identity::Role;
     use pallas_wire::query::{ChangeFilter, Query};
-    use pallas_wire::record::append_writes;
     use pallas_wire::time::Instant;
 
     use super::*;

@@ -8,10 +8,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use pallas_codec::entry::{WriteId, WritePosition};
+use pallas_model::erasure::Erasure;
 use pallas_wire::client_message::{ClientRequest, ReadRequest};
 use pallas_wire::collection::ERASURE_COLLECTION;
 use pallas_wire::compatibility::Release;
-use pallas_wire::erasure::Erasure;
 use pallas_wire::ids::{ConnectionId, StoreId};
 use pallas_wire::query::Query;
 use pallas_wire::time::Instant;

@@ -35,9 +35,10 @@ use std::time::Duration;
 
 use pallas_codec::entry::{WriteId, WritePosition};
 use pallas_codec::signing::PublicKey;
+use pallas_model::erasure::ErasureIndex;
 use pallas_wire::airtime::ByteCost;
 use pallas_wire::client_message::{ClientReply, ClientRequest, SiteSpace};
-use pallas_wire::erasure::{BranchPosition, ErasureIndex, InformedWrites};
+use pallas_wire::erasure::{BranchPosition, InformedWrites};
 use pallas_wire::identity::{Peer, RevocationList};
 use pallas_wire::ids::{BatchPosition, ConnectionId, LogPoint};
 use pallas_wire::register::RegisterValue;

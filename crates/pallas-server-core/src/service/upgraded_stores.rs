@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use pallas_codec::entry::{Operation, ProducerId, WriteId};
 use pallas_wire::ids::ConnectionId;
-use pallas_wire::record::UntaggedProducers;
+use pallas_wire::untagged_producers::UntaggedProducers;
 use pallas_wire::write::{AdmittedWrite, Change};
 
 use super::offer_queue::OfferedWrite;

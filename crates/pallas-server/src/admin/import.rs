@@ -4,9 +4,9 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use pallas_codec::entry::{Operation, WritePosition};
+use pallas_model::erasure::WriteFilter;
 use pallas_server_core::merge_policy::MergePolicy;
 use pallas_wire::collection::is_portable_collection;
-use pallas_wire::erasure::WriteFilter;
 use pallas_wire::write::AdmittedWrite;
 use parking_lot::Mutex;
 

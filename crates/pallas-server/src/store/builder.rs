@@ -9,10 +9,10 @@ use pallas_codec::block::{
 };
 use pallas_codec::entry::{LogEntry, WritePosition};
 use pallas_codec::hash::Hash;
+use pallas_model::erasure::remove_value;
 use pallas_server_core::erasure::ErasedValues;
 use pallas_server_core::merge_policy::measure_raw_bytes;
 use pallas_wire::collection::CHUNK_COLLECTION;
-use pallas_wire::erasure::remove_value;
 use parking_lot::Mutex;
 
 use super::PositionRange;

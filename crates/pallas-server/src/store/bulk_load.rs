@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use pallas_codec::entry::RecordKey;
+use pallas_model::record::KeyState;
 use pallas_server_core::merge_policy::MergePolicy;
-use pallas_wire::record::KeyState;
 use pallas_wire::write::AdmittedWrite;
 use parking_lot::MutexGuard;
 use rayon::prelude::*;

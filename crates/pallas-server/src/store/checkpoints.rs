@@ -2,7 +2,7 @@
 
 use pallas_codec::entry::{RecordKey, WritePosition};
 use pallas_codec::versioned::Format;
-use pallas_wire::record::KeyState;
+use pallas_model::record::KeyState;
 
 use super::cache::SizedCache;
 

@@ -1,7 +1,7 @@
 //! A checksum of the log that does not depend on how the log is divided into segments.
 
 use pallas_codec::entry::WritePosition;
-use pallas_wire::erasure::ErasureIndex;
+use pallas_model::erasure::ErasureIndex;
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::error::Result;

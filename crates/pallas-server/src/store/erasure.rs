@@ -1,10 +1,11 @@
 //! Runs the plans and surveys of erasures on the current view.
 
 use pallas_codec::entry::{RecordKey, WritePosition};
+use pallas_model::erasure::ErasureIndex;
 use pallas_server_core::erasure::{
     AgeContext, ErasurePlan, ErasurePlanner, ErasureSurvey, read_markers, survey_erasures,
 };
-use pallas_wire::erasure::{ErasureIndex, ErasureMarker, ErasureTarget};
+use pallas_wire::erasure::{ErasureMarker, ErasureTarget};
 use pallas_wire::identity::Access;
 
 use super::error::Result;

@@ -4,7 +4,7 @@ use pallas_codec::cipher::DecryptionError;
 use pallas_codec::entry::WritePosition;
 use pallas_codec::hash::Hash;
 use pallas_codec::versioned::DecodeError;
-use pallas_wire::record::OperationConflict;
+use pallas_model::record::OperationConflict;
 
 use super::file_name::FileName;
 

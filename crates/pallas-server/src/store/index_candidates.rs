@@ -1,6 +1,7 @@
 //! The candidates that one block contributes to a secondary index. They depend on no other block.
 
 use pallas_codec::entry::{LogEntry, Operation};
+use pallas_model::index::IndexEvaluation;
 use pallas_wire::index::{IndexCursor, IndexDefinition, IndexTerm};
 use serde::{Deserialize, Serialize};
 

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use itertools::Itertools;
 use pallas_codec::entry::{RecordKey, WritePosition};
 use pallas_codec::hash::Hash;
+use pallas_model::record::parse_index_definition;
 use pallas_wire::collection::INDEX_COLLECTION;
 use pallas_wire::index::IndexDefinition;
 
@@ -93,7 +94,7 @@ impl IndexPrefetcher {
                 let entry = entry?;
                 let newest = self.definitions.entry(entry.key.id.clone()).or_default();
                 if replaces_record(&entry) && newest.0 < entry.position {
-                    *newest = (entry.position, IndexDefinition::parse(&entry.value).ok());
+                    *newest = (entry.position, parse_index_definition(&entry.value).ok());
                 }
             }
         }

@@ -51,7 +51,7 @@ use std::time::Duration;
 
 use pallas_codec::cipher::DataKey;
 use pallas_codec::entry::{ProducerId, WriteId, WritePosition};
-use pallas_wire::execution::execute_query;
+use pallas_model::execution::execute_query;
 use pallas_wire::identity::Access;
 use pallas_wire::query::{Query, QueryAnswer};
 use pallas_wire::write::{AdmittedWrite, Receipt};

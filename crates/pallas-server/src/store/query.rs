@@ -1,11 +1,11 @@
 //! The reads of one view that the evaluation of writes and the execution of queries need.
 
 use pallas_codec::entry::{LogEntry, ProducerId, RecordKey, WriteId, WritePosition};
-use pallas_wire::erasure::ErasureIndex;
-use pallas_wire::execution::{self, QuerySource};
+use pallas_model::erasure::ErasureIndex;
+use pallas_model::execution::{self, QuerySource};
+use pallas_model::record::{KeyState, LogReader};
 use pallas_wire::index::{IndexCursor, IndexDefinition};
 use pallas_wire::query::{ChangeFilter, SortOrder};
-use pallas_wire::record::{KeyState, LogReader};
 use pallas_wire::write::Receipt;
 
 use super::block::{Feed, get_decoded_bytes};

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use itertools::Itertools;
 use pallas_codec::entry::{LogEntry, ProducerId, RecordKey, WriteId, WritePosition};
 use pallas_codec::hash::Hash;
-use pallas_wire::erasure::remove_value;
+use pallas_model::erasure::remove_value;
 use pallas_wire::index::IndexDefinition;
 use pallas_wire::query::{ChangeFilter, SortOrder};
 use pallas_wire::write::Receipt;

@@ -4,8 +4,8 @@ use bytes::Bytes;
 use pallas_codec::block::{MAX_BLOCK_RAW_SIZE, get_raw_size};
 use pallas_codec::compression::compress;
 use pallas_codec::entry::{LogEntry, WritePosition};
+use pallas_model::record::KeyState;
 use pallas_wire::collection::CHUNK_COLLECTION;
-use pallas_wire::record::KeyState;
 
 use super::block::replaces_record;
 use super::checkpoints::{STATE_FORMAT, get_value_size};

@@ -8,8 +8,8 @@ use std::thread::JoinHandle;
 
 use itertools::Itertools;
 use pallas_codec::entry::{LogEntry, ProducerId, RecordKey, WritePosition};
+use pallas_model::record::Evaluator;
 use pallas_server_core::merge_policy::{MergePolicy, measure_raw_bytes};
-use pallas_wire::record::Evaluator;
 use pallas_wire::write::AdmittedWrite;
 use rayon::prelude::*;
 

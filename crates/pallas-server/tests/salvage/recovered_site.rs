@@ -4,10 +4,11 @@ use std::cell::RefCell;
 use std::collections::{BTreeSet, VecDeque};
 
 use pallas_codec::entry::{Operation, ProducerId, RecordKey, WriteId, WritePosition};
+use pallas_model::erasure::WriteFilter;
 use pallas_server_core::archive::{QueryFailure, Replay, SalvagedWrite, create_annotation_write};
 use pallas_wire::collection::{ERASURE_COLLECTION, RESOLVED_CONFLICT_COLLECTION};
 use pallas_wire::compatibility::FormatLevel;
-use pallas_wire::erasure::{BranchPosition, ErasureMarker, InformedWrites, WriteFilter, compute_key_digest};
+use pallas_wire::erasure::{BranchPosition, ErasureMarker, InformedWrites, compute_key_digest};
 use pallas_wire::ids::BatchPosition;
 use pallas_wire::register::fork::Fork;
 use pallas_wire::write::{AdmittedWrite, Change, UNMATCHED_VERSION, Write};

@@ -16,13 +16,13 @@ use pallas_device_core::memory_storage::MemoryStorage;
 use pallas_device_core::{
     Client, ClientError, Event, Read, ReadId, ReadOutput, ReadValue, Source, WriteRequest, WriteState,
 };
+use pallas_model::execution::{QuerySource, answer_from_log};
+use pallas_model::record::{LogReader, append_writes};
 use pallas_wire::client_message::{ClientReply, ClientRequest, ReadAnswer, ReadRefusal, SiteNotice, SiteState};
 use pallas_wire::compatibility::FormatLevel;
-use pallas_wire::execution::{QuerySource, answer_from_log};
 use pallas_wire::identity::{Access, Peer, Role};
 use pallas_wire::ids::Epoch;
 use pallas_wire::query::{Page, Query};
-use pallas_wire::record::{LogReader, append_writes};
 use pallas_wire::time::Instant;
 use pallas_wire::write::{AdmittedWrite, Authorization, Change, Receipt, Write};
 use rand::{Rng, SeedableRng};

@@ -12,9 +12,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use pallas_codec::entry::{LogEntry, Operation, RecordKey, WriteId};
 use pallas_device_core::{Consistency, PartialPages, Read, ReadOutput, ReadValue, RecordView, Source};
+use pallas_model::record::{OperationConflict, apply_operation};
 use pallas_wire::index::{IndexCondition, IndexCursor};
 use pallas_wire::query::{Page, Query, Selection, SortOrder};
-use pallas_wire::record::{OperationConflict, apply_operation};
 use pallas_wire::write::Change;
 use serde_json::Value;
 

@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use pallas_codec::entry::{LogEntry, Operation, Outcome, RecordKey, WriteId, WritePosition};
+use pallas_model::record::LogReader;
 use pallas_server_core::archive::is_generated_by_salvage;
 use pallas_wire::collection::{ERASURE_COLLECTION, ORIGIN_COLLECTION, get_owning_collection};
 use pallas_wire::erasure::ErasureMarker;
-use pallas_wire::record::LogReader;
 
 use crate::environment::{Environment, Situation};
 use crate::violation::Check;

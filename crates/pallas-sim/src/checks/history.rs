@@ -9,11 +9,11 @@ use std::time::Duration;
 
 use pallas_codec::entry::{LogEntry, Operation, Outcome, RecordKey, WriteId, WritePosition};
 use pallas_device_core::{ClientError, Consistency, Read, ReadOutput, ReadValue, RecordView, Source};
+use pallas_model::record::LogReader;
 use pallas_wire::client_message::ReadRefusal;
 use pallas_wire::collection::{ORIGIN_COLLECTION, get_owning_collection};
 use pallas_wire::ids::{BranchId, Epoch};
 use pallas_wire::query::Query;
-use pallas_wire::record::LogReader;
 use pallas_wire::register::RegisterValue;
 use pallas_wire::write::{Change, Receipt};
 

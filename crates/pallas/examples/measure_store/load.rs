@@ -11,10 +11,10 @@ use bytesize::ByteSize;
 use pallas_codec::entry::RecordKey;
 use pallas_codec::hash::Hash;
 use pallas_lab::workload::{Generator, GeneratorOptions, Profile};
+use pallas_model::record::apply_operation;
 use pallas_server::store::{BuiltSegment, RecordStore, SegmentLayout};
 use pallas_server_core::merge_policy::MergePolicy;
 use pallas_wire::collection::INDEX_COLLECTION;
-use pallas_wire::record::apply_operation;
 use pallas_wire::write::Change;
 use serde_json::json;
 

@@ -7,9 +7,9 @@ use std::sync::Arc;
 
 use anyhow::{Result, bail};
 use pallas_codec::entry::{RecordKey, WritePosition};
+use pallas_model::record::validate_change;
 use pallas_server::admin::record_history::IMPORT_DEVICE_NAME;
 use pallas_wire::attachment::AttachmentKey;
-use pallas_wire::record::validate_change;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::coverage::{Coverage, check_continuity};

@@ -4,7 +4,7 @@ use anyhow::Result;
 use bytes::Bytes;
 use indexmap::IndexMap;
 use pallas_codec::entry::Operation;
-use pallas_wire::record::validate_change;
+use pallas_model::record::validate_change;
 use pallas_wire::write::Change;
 use serde_json::value::RawValue;
 

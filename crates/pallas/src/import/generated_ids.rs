@@ -9,9 +9,9 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail, ensure};
 use indicatif::ProgressBar;
 use pallas_codec::entry::RecordKey;
+use pallas_model::record::get_prefix_end;
 use pallas_server::admin::AdminClient;
 use pallas_wire::query::{Page, Query, QueryResult, Record};
-use pallas_wire::record::get_prefix_end;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128, xxh3_128_with_seed};
 
 use super::input::Input;

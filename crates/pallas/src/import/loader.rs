@@ -9,11 +9,11 @@ use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use pallas_codec::entry::{ProducerId, WriteId};
+use pallas_model::record::apply_operation;
 use pallas_server::admin::record_history::IMPORT_DEVICE_NAME;
 use pallas_server::admin::{AdminClient, SegmentLayout};
 use pallas_wire::collection::ATTACHMENT_COLLECTION;
 use pallas_wire::query::Query;
-use pallas_wire::record::apply_operation;
 use pallas_wire::write::{AdmittedWrite, Write};
 
 use super::column_update::convert_to_update;

@@ -26,8 +26,8 @@ use anyhow::{Result, bail};
 use clap::Args;
 use indicatif::ProgressBar;
 use pallas_codec::entry::{Operation, RecordKey, WritePosition};
+use pallas_model::record::validate_collection;
 use pallas_wire::collection::is_reserved_collection;
-use pallas_wire::record::validate_collection;
 use pallas_wire::write::Change;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 

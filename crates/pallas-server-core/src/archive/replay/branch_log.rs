@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use pallas_codec::entry::{LogEntry, Operation, Outcome, RecordKey, WriteId, WritePosition};
-use pallas_wire::record::{Evaluator, KeyState, LogReader, RecordReplay};
+use pallas_model::record::{Evaluator, KeyState, LogReader, RecordReplay};
 use pallas_wire::write::{AdmittedWrite, Change};
 
 use super::Replay;

@@ -3,9 +3,10 @@
 use std::collections::BTreeSet;
 
 use pallas_codec::entry::{RecordKey, WritePosition};
+use pallas_model::erasure::Erasure;
 use pallas_wire::attachment::Attachment;
 use pallas_wire::collection::ERASURE_COLLECTION;
-use pallas_wire::erasure::{BranchPosition, Erasure, ErasureMarker, ErasureReason};
+use pallas_wire::erasure::{BranchPosition, ErasureMarker, ErasureReason};
 use pallas_wire::query::{ChangeFilter, MAX_PAGE_ITEMS, Query};
 use pallas_wire::write::{AdmittedWrite, Change, Write};
 

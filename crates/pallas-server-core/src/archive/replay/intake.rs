@@ -3,10 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use pallas_codec::entry::{LogEntry, Operation, Outcome, RecordKey, WritePosition};
+use pallas_model::erasure::Erasure;
 use pallas_wire::collection::{
     ERASURE_COLLECTION, ORIGIN_COLLECTION, RESOLVED_CONFLICT_COLLECTION, get_owning_collection, is_reserved_collection,
 };
-use pallas_wire::erasure::{Erasure, is_marker_write};
+use pallas_wire::erasure::is_marker_write;
 use pallas_wire::write::{AdmittedWrite, Change, Receipt, Write};
 
 use super::Replay;

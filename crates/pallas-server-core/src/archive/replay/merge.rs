@@ -5,9 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use pallas_codec::entry::{LogEntry, Operation, Outcome, RecordKey, WritePosition};
+use pallas_model::record::apply_operation;
 use pallas_wire::attachment::Attachment;
 use pallas_wire::collection::{ATTACHMENT_COLLECTION, CHUNK_COLLECTION};
-use pallas_wire::record::apply_operation;
 use pallas_wire::write::{AdmittedWrite, Change};
 
 use super::Replay;

@@ -38,8 +38,9 @@ mod write_ids;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use pallas_codec::entry::{RecordKey, WriteId, WritePosition};
+use pallas_model::erasure::WriteFilter;
 use pallas_wire::compatibility::FormatLevel;
-use pallas_wire::erasure::{InformedWrites, WriteFilter};
+use pallas_wire::erasure::InformedWrites;
 use pallas_wire::ids::BranchId;
 use pallas_wire::register::fork::Fork;
 use pallas_wire::write::AdmittedWrite;

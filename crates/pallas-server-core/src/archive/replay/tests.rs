@@ -1,9 +1,9 @@
 use pallas_codec::entry::Operation::{Delete, Increment, Patch, Put};
 use pallas_codec::entry::Outcome::{self, Applied, Conflict};
 use pallas_codec::entry::{LogEntry, Operation, ProducerId};
+use pallas_model::record::{Evaluator, KeyState, LogReader, RecordReplay, append_writes};
 use pallas_wire::collection::ORIGIN_COLLECTION;
 use pallas_wire::query::{Page, Query, QueryResult, Record};
-use pallas_wire::record::{Evaluator, KeyState, LogReader, RecordReplay, append_writes};
 use pallas_wire::write::{Authorization, Change, Receipt, Write};
 
 use rand::seq::IndexedRandom;

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use pallas_codec::cipher::DataKey;
 use pallas_codec::entry::{LogEntry, WritePosition};
 use pallas_codec::signing::SigningKey;
-use pallas_wire::execution::answer_from_log;
+use pallas_model::execution::answer_from_log;
 use pallas_wire::identity::{Peer, Role};
 use pallas_wire::ids::ConnectionId;
 use pallas_wire::message::ServerMessage;

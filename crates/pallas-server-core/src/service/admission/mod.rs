@@ -6,13 +6,15 @@ mod chunks;
 use std::collections::{BTreeMap, HashMap};
 
 use pallas_codec::entry::WriteId;
+use pallas_model::erasure::ErasureIndex;
+use pallas_model::record::validate_key;
 use pallas_wire::compatibility::{Feature, FormatLevel};
-use pallas_wire::erasure::{ErasureIndex, is_marker_write};
+use pallas_wire::erasure::is_marker_write;
 use pallas_wire::identity::Peer;
 use pallas_wire::ids::ConnectionId;
-use pallas_wire::record::{UntaggedProducers, validate_key};
 use pallas_wire::simulation::{Mutation, RareState};
 use pallas_wire::time::Instant;
+use pallas_wire::untagged_producers::UntaggedProducers;
 use pallas_wire::write::{AdmittedWrite, Authorization, MAX_BATCH_CHANGES, MAX_WRITE_BYTES, Receipt, Write};
 
 use self::bulk_shares::BulkShares;
@@ -463,9 +465,9 @@ fn is_within_limits(write: &Write) -> bool {
 #[cfg(test)]
 mod tests {
     use pallas_codec::entry::{LogEntry, Operation, Outcome, ProducerId, RecordKey, WritePosition};
+    use pallas_model::record::append_writes;
     use pallas_wire::erasure::{BranchPosition, ErasureMarker, ErasureReason, InformedWrites};
     use pallas_wire::identity::Role;
-    use pallas_wire::record::append_writes;
     use pallas_wire::write::Change;
 
     use super::*;

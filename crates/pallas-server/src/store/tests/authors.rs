@@ -13,7 +13,7 @@ fn save_write(fixture: &mut Fixture, producer: ProducerId, change: Change) -> Ou
     let authorization = Authorization::Permitted.upgrade_rules(FormatLevel::V0_4);
     let admitted = [AdmittedWrite { write, device: "tablet".into(), authorization }];
     let first_position = WritePosition(fixture.get_position().0 + 1);
-    pallas_wire::record::append_writes(&mut fixture.log, &admitted);
+    pallas_model::record::append_writes(&mut fixture.log, &admitted);
     fixture.store.apply(first_position, &admitted).unwrap()[0].outcome
 }
 

@@ -3,8 +3,9 @@
 use std::time::{Duration, Instant};
 
 use pallas_codec::entry::Operation;
+use pallas_model::record::parse_index_definition;
 use pallas_wire::collection::INDEX_COLLECTION;
-use pallas_wire::index::{IndexCondition, IndexDefinition};
+use pallas_wire::index::IndexCondition;
 
 use super::dictionaries::create_large_segment;
 use super::fixture::{DATA_KEY, Fixture};
@@ -63,7 +64,7 @@ fn prefetches_the_candidates_of_blocks_that_arrived_before_the_definition() {
         prefetcher.prefetch_candidates(&files, &ingester, || Priority::Background).unwrap();
     }
     let block = ingester.open_block(&files, *fixture.listings[0].stripes.last().unwrap()).unwrap();
-    let definition = IndexDefinition::parse(DEFINITION.as_bytes()).unwrap();
+    let definition = parse_index_definition(DEFINITION.as_bytes()).unwrap();
     let candidates = prefetcher.read_candidates(&block, &[&definition]).unwrap().remove(0);
     let candidate_ids =
         Vec::from_iter(candidates.cursors.into_iter().map(|cursor| cursor.id).chain(candidates.unresolved_ids));

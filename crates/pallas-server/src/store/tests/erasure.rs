@@ -2,8 +2,9 @@
 
 use pallas_codec::block::PhraseSet;
 use pallas_codec::entry::{Operation, RecordKey, WritePosition};
+use pallas_model::erasure::remove_value;
 use pallas_server_core::erasure::ErasureSurvey;
-use pallas_wire::erasure::{ErasureMarker, ErasureReason, remove_value};
+use pallas_wire::erasure::{ErasureMarker, ErasureReason};
 
 use super::fixture::Fixture;
 use super::writes::{create_change, create_key};

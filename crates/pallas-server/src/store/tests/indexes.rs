@@ -4,8 +4,10 @@ use std::collections::BTreeMap;
 
 use itertools::Itertools;
 use pallas_codec::entry::{Operation, WritePosition};
+use pallas_model::index::IndexEvaluation;
+use pallas_model::record::parse_index_definition;
 use pallas_wire::collection::INDEX_COLLECTION;
-use pallas_wire::index::{IndexCondition, IndexDefinition};
+use pallas_wire::index::IndexCondition;
 use pallas_wire::query::{Query, QueryError, QueryResult, Record, RecordUpdate, Selection, SortOrder};
 
 use super::fixture::{Fixture, read_all_pages};
@@ -28,7 +30,7 @@ fn list_conditions() -> [(&'static str, IndexCondition); 5] {
 
 fn compute_matches(fixture: &Fixture, name: &str, condition: &IndexCondition) -> Vec<Record> {
     let state = fixture.states[&create_key(INDEX_COLLECTION, name)].to_record().unwrap();
-    let definition = IndexDefinition::parse(&state.value).unwrap();
+    let definition = parse_index_definition(&state.value).unwrap();
     let terms = definition.resolve_condition(condition).unwrap();
     let mut records = fixture.compute_records("patients", fixture.get_position());
     records.retain(|record| definition.find_matching_term(&record.value, &terms).is_some());

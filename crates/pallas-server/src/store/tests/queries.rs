@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 
 use itertools::Itertools;
 use pallas_codec::entry::{LogEntry, Operation, Outcome, ProducerId, WriteId, WritePosition};
+use pallas_model::record::apply_operation;
 use pallas_wire::collection::{CHUNK_COLLECTION, RESOLVED_CONFLICT_COLLECTION};
 use pallas_wire::query::{ChangeFilter, Conflict, MAX_PAGE_BYTES, Query, QueryError, QueryResult, Record, SortOrder};
-use pallas_wire::record::apply_operation;
 
 use super::fixture::{Fixture, read_all_pages};
 use super::writes::{COLLECTIONS, create_change, create_key};

@@ -3,8 +3,8 @@
 use itertools::Itertools;
 use pallas_codec::block::get_raw_size;
 use pallas_codec::entry::{Operation, WritePosition};
+use pallas_model::record::RecordReplay;
 use pallas_wire::query::{Query, QueryResult};
-use pallas_wire::record::RecordReplay;
 
 use super::fixture::Fixture;
 use super::writes::{create_change, create_key};

@@ -8,6 +8,8 @@ use std::collections::{BTreeMap, HashSet};
 use std::sync::{Arc, OnceLock};
 
 use pallas_codec::entry::{LogEntry, Operation, RecordKey, WritePosition};
+use pallas_model::index::IndexEvaluation;
+use pallas_model::record::parse_index_definition;
 use pallas_wire::collection::INDEX_COLLECTION;
 use pallas_wire::index::{IndexCursor, IndexDefinition, IndexTerm};
 use pallas_wire::query::SortOrder;
@@ -94,7 +96,7 @@ impl View {
         let mut indexes = BTreeMap::new();
         for key in self.scan_collection_keys(RecordKey { collection: INDEX_COLLECTION.to_owned(), id: String::new() }) {
             let key = key?;
-            let Some(Ok(definition)) = self.read_state(&key)?.map(|state| IndexDefinition::parse(&state.value)) else {
+            let Some(Ok(definition)) = self.read_state(&key)?.map(|state| parse_index_definition(&state.value)) else {
                 continue;
             };
             let mut index = Index {

@@ -9,10 +9,10 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use pallas_codec::entry::{LogEntry, Outcome, ProducerId, RecordKey, WriteId, WritePosition};
+use pallas_model::erasure::ErasureIndex;
+use pallas_model::record::Evaluator;
 use pallas_server_core::erasure::read_markers;
-use pallas_wire::erasure::ErasureIndex;
 use pallas_wire::query::{ChangeFilter, SortOrder};
-use pallas_wire::record::Evaluator;
 use pallas_wire::write::{AdmittedWrite, Receipt};
 
 use self::index::Index;

@@ -5,8 +5,8 @@ use std::cell::Cell;
 use itertools::Itertools;
 use pallas_codec::block::get_raw_size;
 use pallas_codec::entry::{LogEntry, Operation, Outcome, RecordKey, WritePosition};
+use pallas_model::record::{KeyState, RecordReplay, RecordState};
 use pallas_server_core::erasure::SERVER_AUTHOR;
-use pallas_wire::record::{KeyState, RecordReplay, RecordState};
 use pallas_wire::write::{AdmittedWrite, Change};
 use rayon::prelude::*;
 

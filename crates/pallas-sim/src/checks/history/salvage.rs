@@ -3,10 +3,10 @@
 use std::collections::BTreeSet;
 
 use pallas_codec::entry::{LogEntry, Operation, RecordKey, WriteId, WritePosition};
+use pallas_model::record::LogReader;
 use pallas_server_core::archive::{derive_write_id, is_generated_by_salvage};
 use pallas_wire::collection::{RESOLVED_CONFLICT_COLLECTION, is_reserved_collection};
 use pallas_wire::ids::BranchId;
-use pallas_wire::record::LogReader;
 
 use super::{History, IssuedWrite, Obligation};
 use crate::checks::erasure::{ERASABLE_COLLECTION, is_erased};

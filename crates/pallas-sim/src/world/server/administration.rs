@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use pallas_codec::entry::{LogEntry, Operation, ProducerId, RecordKey, WriteId, WritePosition};
+use pallas_model::record::Evaluator;
 use pallas_server_core::Event;
 use pallas_server_core::archive::status::DrillOutcome;
 use pallas_server_core::archive::{AdminError, AdminReply, AdminRequest, ArchiveEvent, RequestId};
-use pallas_wire::record::Evaluator;
 use pallas_wire::write::{AdmittedWrite, Change, Write};
 use rand::Rng;
 

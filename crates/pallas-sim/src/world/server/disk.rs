@@ -6,6 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use pallas_codec::entry::LogEntry;
 use pallas_codec::hash::Hash;
+use pallas_model::execution::answer_from_log;
 use pallas_server_core::archive::memory_workspace::{MemoryFiles, MemoryWorkspace};
 use pallas_server_core::archive::worker::{WorkResult, run_work};
 use pallas_server_core::archive::{
@@ -13,7 +14,6 @@ use pallas_server_core::archive::{
 };
 use pallas_server_core::local_copy::{LocalValue, list_retained_stripes};
 use pallas_server_core::{Effect, Event, GenesisState, StoreEffect, run_store_effect};
-use pallas_wire::execution::answer_from_log;
 use pallas_wire::ids::{BatchPosition, BranchId, Epoch};
 use rand::Rng;
 

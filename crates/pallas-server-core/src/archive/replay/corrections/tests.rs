@@ -1,8 +1,8 @@
 use pallas_codec::entry::Operation::{self, Delete, Increment, Patch, Put};
 use pallas_codec::entry::{Outcome, ProducerId, WriteId, WritePosition};
+use pallas_model::record::LogReader;
 use pallas_wire::compatibility::FormatLevel;
 use pallas_wire::query::{ChangeFilter, Query, QueryResult};
-use pallas_wire::record::LogReader;
 use pallas_wire::register::fork::Fork;
 use pallas_wire::write::{AdmittedWrite, Change, MAX_WRITE_BYTES, Write};
 use rand::seq::{IndexedRandom, SliceRandom};

@@ -3,14 +3,15 @@ use std::time::Duration;
 use bytes::Bytes;
 use pallas_codec::entry::Operation::{self, Delete, Increment, Patch, Put};
 use pallas_codec::entry::{WriteId, WritePosition};
+use pallas_model::erasure::WriteFilter;
+use pallas_model::execution::QuerySource;
+use pallas_model::record::RecordReplay;
 use pallas_wire::compatibility::FormatLevel;
 use pallas_wire::erasure::{
-    BranchPosition, ErasureMarker, ErasureReason, ErasureTarget, InformedWrites, WriteFilter, is_marker_write,
+    BranchPosition, ErasureMarker, ErasureReason, ErasureTarget, InformedWrites, is_marker_write,
 };
-use pallas_wire::execution::QuerySource;
 use pallas_wire::ids::BatchPosition;
 use pallas_wire::query::{ChangeFilter, Query, QueryResult};
-use pallas_wire::record::RecordReplay;
 use pallas_wire::register::fork::Fork;
 use pallas_wire::write::{Change, UNMATCHED_VERSION, Write};
 

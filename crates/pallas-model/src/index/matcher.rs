@@ -5,8 +5,9 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use super::TermRange;
-use super::term::IndexTerm;
+use super::term::TermEncoding;
 use super::words::{list_compounds, split_tokens, split_words};
+use pallas_wire::index::IndexTerm;
 
 /// Decides which records satisfy a condition, and under which term a query lists each.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -4,13 +4,13 @@ use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
 use pallas_codec::entry::{LogEntry, Operation, Outcome, ProducerId, RecordKey, WritePosition};
+use pallas_wire::write::{Change, Rules};
 
 use super::document::{Depth, Diff, Document, Object, edit_document};
 use super::log_reader::LogReader;
 use super::provenance::{Authorship, Reader, has_changed_since};
 use super::replay::{KeyState, RecordReplay};
 use crate::panic_guard::catch_panic;
-use crate::write::{Change, Rules};
 
 /// A `put` writes every member, even those that it leaves as they were. A patch looks behind this many unseen puts to
 /// find out whether they changed its members, and otherwise assumes that they did.

@@ -8,12 +8,12 @@ use bytes::Bytes;
 use pallas_codec::entry::Operation::{Delete, Increment, Patch, Put};
 use pallas_codec::entry::Outcome::{Applied, Conflict, Lost, Overwrote, Refused};
 use pallas_codec::entry::{LogEntry, Operation, Outcome, ProducerId, RecordKey, WriteId, WritePosition};
+use pallas_wire::write::{AdmittedWrite, Authorization, Change, MAX_WRITE_BYTES, Write};
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 use serde_json::Value;
 
 use super::*;
-use crate::write::{AdmittedWrite, Authorization, Change, MAX_WRITE_BYTES, Write};
 
 fn create_key(id: &str) -> RecordKey {
     RecordKey { collection: "stock".to_owned(), id: id.to_owned() }
@@ -225,7 +225,7 @@ proptest! {
 
 #[test]
 fn an_upload_with_a_missing_part_is_not_published() {
-    use crate::attachment::{ATTACHMENT_CHUNK_BYTES, Attachment, AttachmentKey};
+    use pallas_wire::attachment::{ATTACHMENT_CHUNK_BYTES, Attachment, AttachmentKey};
     for (chunk_indexes, expected) in
         [([0, 1, 2], Applied), ([0, 0, 1], Applied), ([0, 2, 3], Conflict), ([1, 2, 3], Conflict)]
     {

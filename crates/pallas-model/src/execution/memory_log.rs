@@ -4,14 +4,15 @@ use std::collections::BTreeSet;
 use std::convert::Infallible;
 
 use pallas_codec::entry::{LogEntry, Outcome, ProducerId, RecordKey, WriteId, WritePosition};
+use pallas_wire::identity::Access;
+use pallas_wire::index::IndexCursor;
+use pallas_wire::query::{ChangeFilter, Query, QueryAnswer, SortOrder};
+use pallas_wire::write::Receipt;
 
 use super::{QuerySource, Rows, execute_query, read_current};
 use crate::erasure::ErasureIndex;
-use crate::identity::Access;
-use crate::index::IndexCursor;
-use crate::query::{ChangeFilter, Query, QueryAnswer, SortOrder};
+use crate::index::IndexEvaluation;
 use crate::record::LogReader;
-use crate::write::Receipt;
 
 /// Answers `query` for a reader whose own writes come from `producers` (rule W4).
 pub fn answer_from_log(log: &[LogEntry], query: &Query, producers: &[ProducerId], access: &Access) -> QueryAnswer {

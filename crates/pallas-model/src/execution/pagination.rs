@@ -1,9 +1,9 @@
 //! Cuts a scan into a page of bounded size and cost.
 
 use pallas_codec::entry::LogEntry;
+use pallas_wire::query::{Conflict, MAX_PAGE_BYTES, MAX_PAGE_ITEMS, Page, Record, RecordUpdate};
 
 use super::QuerySource;
-use crate::query::{Conflict, MAX_PAGE_BYTES, MAX_PAGE_ITEMS, Page, Record, RecordUpdate};
 
 /// How many rows one query may examine without adding them to its page.
 const MAX_SKIPPED_ROWS: usize = 10_000;

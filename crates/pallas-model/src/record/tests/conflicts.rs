@@ -1,8 +1,9 @@
 //! Which writes are conflicts, and how they are resolved.
 
+use pallas_wire::collection::RESOLVED_CONFLICT_COLLECTION;
+use pallas_wire::compatibility::FormatLevel;
+
 use super::*;
-use crate::collection::RESOLVED_CONFLICT_COLLECTION;
-use crate::compatibility::FormatLevel;
 
 fn create_edit(operation: Operation, value: &'static str, read_version: u64) -> Change {
     Change { read_version: Some(WritePosition(read_version)), ..create_change("a", operation, value) }

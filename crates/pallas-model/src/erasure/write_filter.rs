@@ -3,11 +3,11 @@
 use std::collections::BTreeSet;
 
 use pallas_codec::entry::{Operation, RecordKey};
+use pallas_wire::attachment::{Attachment, get_progress_id};
+use pallas_wire::collection::CHUNK_COLLECTION;
+use pallas_wire::write::{AdmittedWrite, Authorization, Change};
 
 use super::index::{Erasure, ErasureIndex};
-use crate::attachment::{Attachment, get_progress_id};
-use crate::collection::CHUNK_COLLECTION;
-use crate::write::{AdmittedWrite, Authorization, Change};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct WriteFilter {
@@ -92,10 +92,10 @@ mod tests {
     use pallas_codec::entry::{ProducerId, WriteId};
 
     use super::*;
-    use crate::attachment::AttachmentKey;
-    use crate::erasure::{ErasureMarker, ErasureReason};
     use crate::record::append_writes;
-    use crate::write::Write;
+    use pallas_wire::attachment::AttachmentKey;
+    use pallas_wire::erasure::{ErasureMarker, ErasureReason};
+    use pallas_wire::write::Write;
 
     #[test]
     fn a_deletion_of_an_attachment_of_an_erased_record_needs_knowledge_of_the_marker() {

@@ -5,11 +5,11 @@ use std::sync::Arc;
 use bytes::Bytes;
 use indexmap::IndexMap;
 use pallas_codec::entry::{LogEntry, ProducerId, WritePosition};
+use pallas_wire::write::{AdmittedWrite, Authorization, Rules};
 use serde::{Deserialize, Serialize};
 
 use super::document::{Depth, Diff, Document, MemberDiff};
 use super::untagged_producers::{InheritedWrites, UntaggedWrites};
-use crate::write::{AdmittedWrite, Authorization, Rules};
 
 /// An object remembers at least this many removed members by name. It merges further removals into one, so that its
 /// provenance does not grow with its history.

@@ -2,12 +2,12 @@
 
 use indexmap::IndexMap;
 use pallas_codec::entry::{Operation, RecordKey};
+use pallas_wire::collection::{CHUNK_COLLECTION, INDEX_COLLECTION, is_reserved_collection};
+use pallas_wire::index::IndexDefinition;
+use pallas_wire::write::MAX_WRITE_BYTES;
 use serde_json::value::RawValue;
 
 use super::decimal::Decimal;
-use crate::collection::{CHUNK_COLLECTION, INDEX_COLLECTION, is_reserved_collection};
-use crate::index::IndexDefinition;
-use crate::write::MAX_WRITE_BYTES;
 
 pub const MAX_COLLECTION_BYTES: usize = 128;
 pub const MAX_ID_BYTES: usize = 512;
@@ -66,25 +66,23 @@ pub fn validate_change(key: &RecordKey, operation: Operation, value: &[u8]) -> R
         (_, Operation::Delete) if value.is_empty() => Ok(()),
         (_, Operation::Delete) => Err(InvalidChange::DeleteWithValue),
         (CHUNK_COLLECTION, Operation::Put) => Ok(()),
-        (INDEX_COLLECTION, Operation::Put) => IndexDefinition::parse(value).map(drop),
+        (INDEX_COLLECTION, Operation::Put) => parse_index_definition(value).map(drop),
         (CHUNK_COLLECTION | INDEX_COLLECTION, _) => Err(InvalidChange::UnsupportedOperation(key.collection.clone())),
         _ => validate_object(operation, value),
     }
 }
 
-impl IndexDefinition {
-    pub fn parse(json: &[u8]) -> Result<Self, InvalidChange> {
-        let invalid = InvalidChange::InvalidIndexDefinition;
-        let definition: Self = serde_json::from_slice(json).map_err(|error| invalid(error.to_string()))?;
-        validate_collection(&definition.collection)?;
-        if is_reserved_collection(&definition.collection) {
-            return Err(invalid(format!("collection {} is reserved", definition.collection)));
-        }
-        if definition.field.len() > MAX_FIELD_BYTES || definition.field.split('.').any(str::is_empty) {
-            return Err(invalid(format!("field must be member names joined by dots, {MAX_FIELD_BYTES} bytes at most")));
-        }
-        Ok(definition)
+pub fn parse_index_definition(json: &[u8]) -> Result<IndexDefinition, InvalidChange> {
+    let invalid = InvalidChange::InvalidIndexDefinition;
+    let definition: IndexDefinition = serde_json::from_slice(json).map_err(|error| invalid(error.to_string()))?;
+    validate_collection(&definition.collection)?;
+    if is_reserved_collection(&definition.collection) {
+        return Err(invalid(format!("collection {} is reserved", definition.collection)));
     }
+    if definition.field.len() > MAX_FIELD_BYTES || definition.field.split('.').any(str::is_empty) {
+        return Err(invalid(format!("field must be member names joined by dots, {MAX_FIELD_BYTES} bytes at most")));
+    }
+    Ok(definition)
 }
 
 fn validate_object(operation: Operation, value: &[u8]) -> Result<(), InvalidChange> {

@@ -68,7 +68,7 @@ fn the_records_that_one_batch_edits_have_a_limited_total_size() {
 #[test]
 fn a_write_with_too_many_changes_does_not_decode() {
     for (change_count, expected) in
-        [(crate::write::MAX_BATCH_CHANGES, true), (crate::write::MAX_BATCH_CHANGES + 1, false)]
+        [(pallas_wire::write::MAX_BATCH_CHANGES, true), (pallas_wire::write::MAX_BATCH_CHANGES + 1, false)]
     {
         let encoded = postcard::to_stdvec(&admit_write("ana", vec![create_change("", Delete, ""); change_count]).write);
         assert_eq!(postcard::from_bytes::<Write>(&encoded.unwrap()).is_ok(), expected);

@@ -9,16 +9,19 @@ use pallas_codec::entry::{LogEntry, RecordKey, WriteId, WritePosition};
 
 pub use self::memory_log::answer_from_log;
 use self::pagination::collect_page;
-use crate::attachment::Attachment;
-use crate::collection::{ATTACHMENT_COLLECTION, INDEX_COLLECTION, RESOLVED_CONFLICT_COLLECTION};
 use crate::erasure::ErasureIndex;
-use crate::identity::Access;
-use crate::index::{IndexCondition, IndexCursor, IndexDefinition, TermMatcher, TermRange};
-use crate::query::{
+use crate::index::IndexEvaluation;
+use crate::index::{TermEncoding, TermMatcher, TermRange};
+use crate::record::parse_index_definition;
+use crate::record::{LogReader, get_prefix_end};
+use pallas_wire::attachment::Attachment;
+use pallas_wire::collection::{ATTACHMENT_COLLECTION, INDEX_COLLECTION, RESOLVED_CONFLICT_COLLECTION};
+use pallas_wire::identity::Access;
+use pallas_wire::index::{IndexCondition, IndexCursor, IndexDefinition};
+use pallas_wire::query::{
     ChangeFilter, Conflict, Query, QueryError, QueryResult, Record, RecordUpdate, Selection, SortOrder,
 };
-use crate::record::{LogReader, get_prefix_end};
-use crate::write::Receipt;
+use pallas_wire::write::Receipt;
 
 /// A lazy, fallible stream.
 pub type Rows<'a, T, E> = Box<dyn Iterator<Item = Result<T, E>> + 'a>;
@@ -49,7 +52,7 @@ pub trait QuerySource: LogReader {
 
     fn find_index(&self, name: &str) -> Result<Option<IndexDefinition>, Self::Error> {
         let record = read_current(self, &create_key(INDEX_COLLECTION, name))?;
-        Ok(record.and_then(|record| IndexDefinition::parse(&record.value).ok()))
+        Ok(record.and_then(|record| parse_index_definition(&record.value).ok()))
     }
 
     /// Yields distinct rows of index `name` from `start` on in `order`: all current ones, and any outdated ones.

@@ -4,17 +4,18 @@ use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
 use pallas_codec::entry::{LogEntry, Operation, Outcome, RecordKey, WriteId, WritePosition};
+use pallas_wire::attachment::{Attachment, is_progress_key};
+use pallas_wire::collection::{CHUNK_COLLECTION, RESOLVED_CONFLICT_COLLECTION, get_owning_collection};
+use pallas_wire::untagged_producers::UntaggedProducers;
+use pallas_wire::write::{AdmittedWrite, Authorization, Change, Receipt, Rules};
 
 use super::log_reader::LogReader;
 use super::open_record::OpenRecord;
 use super::provenance::Reader;
 use super::replay::KeyState;
-use super::untagged_producers::{InheritedWrites, UntaggedProducers};
+use super::untagged_producers::InheritedWrites;
 use super::{MAX_RECORD_BYTES, validate_change};
-use crate::attachment::{Attachment, is_progress_key};
-use crate::collection::{CHUNK_COLLECTION, RESOLVED_CONFLICT_COLLECTION, get_owning_collection};
 use crate::panic_guard::catch_panic;
-use crate::write::{AdmittedWrite, Authorization, Change, Receipt, Rules};
 
 /// The limit on the total size of the records that one write leaves behind. They are in memory at the same time.
 pub const MAX_RESULT_BYTES: usize = 128 << 20;

@@ -17,14 +17,13 @@ pub use document::{OperationConflict, apply_operation, apply_operations, are_rec
 pub use evaluation::{EvaluatedWrites, Evaluator, MAX_RESULT_BYTES, append_writes};
 pub use log_reader::LogReader;
 pub use replay::{KeyState, RecordReplay, RecordState};
-pub use untagged_producers::UntaggedProducers;
 pub use validation::{
-    InvalidChange, MAX_COLLECTION_BYTES, MAX_ID_BYTES, MAX_NESTING_DEPTH, validate_change, validate_collection,
-    validate_key,
+    InvalidChange, MAX_COLLECTION_BYTES, MAX_ID_BYTES, MAX_NESTING_DEPTH, parse_index_definition, validate_change,
+    validate_collection, validate_key,
 };
 
 /// The limit on the size that edits can give a record, so that one `put` can always write it again.
-pub const MAX_RECORD_BYTES: usize = crate::write::MAX_WRITE_BYTES;
+pub const MAX_RECORD_BYTES: usize = pallas_wire::write::MAX_WRITE_BYTES;
 
 /// Returns a string that is longer than any id, and separates the ids that start with `prefix` from all higher ones.
 pub fn get_prefix_end(prefix: &str) -> String {

@@ -4,10 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use pallas_codec::entry::{LogEntry, Operation, RecordKey, WriteId, WritePosition};
-
-use super::marker::{BranchPosition, ErasureMarker, hash_key};
-use crate::attachment::get_descriptor_prefix;
-use crate::ids::is_same_branch;
+use pallas_wire::attachment::get_descriptor_prefix;
+use pallas_wire::erasure::{BranchPosition, ErasureMarker, hash_key};
+use pallas_wire::ids::is_same_branch;
 
 /// The write that logged a marker.
 #[derive(Clone, Debug, PartialEq, Eq)]

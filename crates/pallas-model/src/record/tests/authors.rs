@@ -1,7 +1,10 @@
 //! Which writes an author has seen, by the rules of 0.4.0. The earlier rules keep their outcomes (rule W6).
 
+use pallas_wire::compatibility::FormatLevel;
+
+use pallas_wire::untagged_producers::UntaggedProducers;
+
 use super::*;
-use crate::compatibility::FormatLevel;
 
 /// Every author in these tests has the same device name, except for the producers that end with this byte.
 const OTHER_NAME_BYTE: u8 = 0xff;

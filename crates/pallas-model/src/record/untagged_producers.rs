@@ -1,34 +1,13 @@
 //! Which writes without a store tag belong to an upgraded store (rule W1).
 
-use pallas_codec::entry::{RecordKey, WritePosition};
+use pallas_codec::entry::WritePosition;
 use serde::{Deserialize, Serialize};
 
 use super::provenance::{NewestNames, Reader};
-use crate::bounded::deserialize_bounded;
-use crate::collection::ORIGIN_COLLECTION;
+use pallas_wire::untagged_producers::UntaggedProducers;
 
 /// A store lists at most [`UntaggedProducers::MAX_COUNT`] producers before its last, so one of this many is foreign.
 const MAX_TRACED_PRODUCERS: usize = UntaggedProducers::MAX_COUNT + 2;
-
-/// The producers that a store had before 0.4.0, as its device reports them and the server logs them.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct UntaggedProducers {
-    /// The first bytes of the last one.
-    pub store_tag: [u8; 3],
-    /// The first bytes of those before it, newest first and without a gap.
-    #[serde(deserialize_with = "deserialize_bounded::<_, _, { UntaggedProducers::MAX_COUNT }>")]
-    pub earlier_tags: Vec<[u8; 3]>,
-    /// Whether the oldest has made the store's first write.
-    pub is_complete: bool,
-}
-
-impl UntaggedProducers {
-    pub const MAX_COUNT: usize = 256;
-
-    pub fn create_key(store_tag: [u8; 3], device: &str) -> RecordKey {
-        RecordKey { collection: ORIGIN_COLLECTION.into(), id: format!("producers/{}/{device}", hex::encode(store_tag)) }
-    }
-}
 
 /// What an upgraded store owns besides the writes of its last untagged producer.
 #[derive(Default)]
