@@ -13,10 +13,12 @@ pub enum Release {
     V0_3,
     #[strum(to_string = "0.4")]
     V0_4,
+    #[strum(to_string = "0.5")]
+    V0_5,
 }
 
 impl Release {
-    pub const CURRENT: Self = Self::V0_4;
+    pub const CURRENT: Self = Self::V0_5;
 
     pub fn iter_newest_first() -> impl Iterator<Item = Self> {
         <Self as strum::VariantArray>::VARIANTS.iter().rev().copied()
@@ -32,6 +34,7 @@ impl Release {
             Self::V0_2 => FormatLevel::V0_2,
             Self::V0_3 => FormatLevel::V0_3,
             Self::V0_4 => FormatLevel::V0_4,
+            Self::V0_5 => FormatLevel::V0_5,
         }
     }
 }
@@ -94,6 +97,7 @@ impl FormatLevel {
     pub const V0_2: Self = Self(2);
     pub const V0_3: Self = Self(3);
     pub const V0_4: Self = Self(4);
+    pub const V0_5: Self = Self(5);
     pub const CURRENT: Self = Release::CURRENT.get_format_level();
 
     /// Returns the oldest release that can rebuild a site of this level.
