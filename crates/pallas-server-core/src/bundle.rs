@@ -111,7 +111,11 @@ mod tests {
         AdmittedWrite {
             write: Write { id, previous_producer_write, time_ms: 500 - index as i64, changes: changes.collect() },
             device: format!("device-{}", index % 3).into(),
-            authorization: if index.is_multiple_of(6) { Authorization::Refused } else { Authorization::Permitted },
+            authorization: Authorization {
+                rejection: index.is_multiple_of(6).then_some(Outcome::Refused),
+                ..Default::default()
+            },
+            context: index.is_multiple_of(2).then(Default::default),
         }
     }
 

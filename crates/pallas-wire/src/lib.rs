@@ -8,6 +8,7 @@ mod bounded;
 pub mod client_message;
 pub mod collection;
 pub mod compatibility;
+pub mod envelope;
 pub mod epoch_certificate;
 pub mod erasure;
 pub mod forced_recovery;

@@ -1,15 +1,20 @@
 //! Writes, from a device's outbox to the log.
 
-use std::collections::BTreeSet;
+mod authorization;
+
 use std::sync::Arc;
 
 use bytes::Bytes;
 use pallas_codec::compression::compress;
 use pallas_codec::entry::{Operation, Outcome, RecordKey, WriteId, WritePosition};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use self::authorization::StoredAuthorization;
+pub use self::authorization::{Authorization, Permission, Rules};
 use crate::bounded::deserialize_bounded;
+use crate::collection::RESOLVED_CONFLICT_COLLECTION;
 use crate::compatibility::FormatLevel;
+use crate::envelope::WriteContext;
 
 /// A write up to this size may be offered alone, whatever the credit. A larger one needs a grant and travels alone.
 pub const MAX_UNREQUESTED_WRITE_BYTES: usize = 64 << 10;
@@ -124,6 +129,23 @@ impl Write {
             + self.changes.iter().map(compute_bytes).sum::<usize>() as u64
     }
 
+    /// Replaces the versions above `shared_position`, which name other entries in this log than in the author's branch,
+    /// and so could hide an unseen write (rule F7).
+    pub fn lower_versions(&mut self, shared_position: WritePosition) {
+        for change in &mut self.changes {
+            if change.if_version > Some(shared_position) {
+                change.if_version = Some(if change.follows_own_writes() { shared_position } else { UNMATCHED_VERSION });
+            }
+            change.read_version = change.read_version.min(Some(shared_position));
+            // Only a `put` resolves a conflict. Any other operation on its record makes the whole write a conflict.
+            if change.key.collection == RESOLVED_CONFLICT_COLLECTION
+                && change.key.id.parse().is_ok_and(|position: u64| position > shared_position.0)
+            {
+                change.operation = Operation::Patch;
+            }
+        }
+    }
+
     /// The number of write positions that this write occupies.
     pub fn position_count(&self) -> u64 {
         self.changes.len().max(1) as u64
@@ -131,86 +153,67 @@ impl Write {
 }
 
 /// A write in a batch. Its outcome is a deterministic function of this value and the log before it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct AdmittedWrite {
+    /// Its versions refer to the branch of the batch.
     pub write: Write,
     /// The name in the author's credential.
     pub device: Arc<str>,
     pub authorization: Authorization,
+    /// `None` for a write of the server, and below format level 5.
+    pub context: Option<WriteContext>,
 }
 
 impl AdmittedWrite {
     /// Returns a write that no role restricts.
     pub fn new(write: Write, device: Arc<str>) -> Self {
-        Self { write, device, authorization: Authorization::Permitted }
+        Self { write, device, authorization: Authorization::default(), context: None }
     }
 
     pub fn is_refused(&self) -> bool {
-        self.authorization == Authorization::Refused
+        self.authorization.rejection == Some(Outcome::Refused)
     }
 
     pub fn has_legacy_rules(&self) -> bool {
-        self.get_rules() == Rules::V0_1
+        self.authorization.rules == Rules::V0_1
     }
 
-    pub fn get_rules(&self) -> Rules {
-        match self.authorization {
-            Authorization::PermittedByLegacyRules => Rules::V0_1,
-            Authorization::PermittedForStore { .. } | Authorization::Salvaged { .. } => Rules::V0_4,
-            _ => Rules::V0_2,
+    /// Applies [`Write::lower_versions`], also to the versions in the context.
+    pub fn lower_versions(&mut self, shared_position: WritePosition) {
+        self.write.lower_versions(shared_position);
+        if let Some(context) = &mut self.context {
+            context.seen_attachments.retain(|&version| version <= shared_position);
         }
     }
-}
 
-/// What the author's role says about a write. The first two variants are encoded like the flag of batch format 1.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Authorization {
-    /// Admitted by 0.1.0, and evaluated by its rules so that the outcome stays the same: only a `put` overwrites,
-    /// only integers are incremented, and neither the size of a record nor a resolution is checked.
-    PermittedByLegacyRules,
-    /// The role forbids one of the changes.
-    Refused,
-    Permitted,
-    /// A resolution, which is permitted if its conflict is in one of these collections. Only the log knows that.
-    PermittedWithin(BTreeSet<String>),
-    /// The author did not know that a record of the write is erased (rule E4). Needs format level 3.
-    Erased,
-    /// A part of an upload, which is a conflict unless the log has all earlier parts. Needs format level 3.
-    PermittedIfContiguous,
-    /// Evaluated by the rules of 0.4.0, in which an author is a store. Needs format level 4. It includes the check of
-    /// [`Self::PermittedIfContiguous`], and that of [`Self::PermittedWithin`] if `resolvable_collections` is set.
-    PermittedForStore {
-        resolvable_collections: Option<BTreeSet<String>>,
-        /// Whether another store has the same tag. The author is then only the write's producer.
-        is_tag_shared: bool,
-    },
-    /// A write of another branch, whose changes at these indexes had the outcome `overwrote` there, and have it here too
-    /// if the write takes effect (rule F8). Needs format level 4.
-    Salvaged {
-        overwriting_indexes: BTreeSet<u32>,
-    },
-}
-
-impl Authorization {
-    /// Selects the newest rules that every server of a site of `format_level` can evaluate (rule W6).
-    pub fn upgrade_rules(self, format_level: FormatLevel) -> Self {
-        match self {
-            _ if format_level < FormatLevel::V0_4 => self,
-            Self::Permitted => Self::PermittedForStore { resolvable_collections: None, is_tag_shared: false },
-            Self::PermittedWithin(names) => {
-                Self::PermittedForStore { resolvable_collections: Some(names), is_tag_shared: false }
+    /// Removes what a server of a site of `format_level` may be unable to decode (rule U2).
+    pub fn restrict_to_level(&mut self, format_level: FormatLevel) {
+        if format_level >= FormatLevel::V0_5 {
+            return;
+        }
+        if self.authorization.rejection == Some(Outcome::Conflict) {
+            self.write.lower_versions(WritePosition(0));
+            for change in &mut self.write.changes {
+                (change.if_version, change.read_version) = (Some(UNMATCHED_VERSION), None);
             }
-            _ => self,
         }
+        (self.authorization, self.context) = (self.authorization.convert_to_level_4(), None);
     }
 }
 
-/// The release whose rules decide the outcome of a write (rule W6).
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Rules {
-    V0_1,
-    V0_2,
-    V0_4,
+impl Serialize for AdmittedWrite {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let authorization = StoredAuthorization::new(&self.authorization, self.context.as_ref());
+        (&self.write, &self.device, authorization).serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for AdmittedWrite {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let (write, device, stored) = <(_, _, StoredAuthorization)>::deserialize(deserializer)?;
+        let (authorization, context) = stored.into_parts();
+        Ok(Self { write, device, authorization, context })
+    }
 }
 
 /// The result of a saved write. For an atomic batch, `position` is that of its last entry.

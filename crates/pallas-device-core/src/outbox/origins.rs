@@ -3,11 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use pallas_codec::entry::{Operation, WritePosition};
-use pallas_wire::collection::RESOLVED_CONFLICT_COLLECTION;
+use pallas_codec::entry::WritePosition;
 use pallas_wire::erasure::BranchPosition;
 use pallas_wire::ids::{BranchId, Epoch};
-use pallas_wire::write::{UNMATCHED_VERSION, Write};
+use pallas_wire::write::Write;
 
 use crate::rows::{load_row, store_row};
 use crate::storage::{Storage, StorageError, Table};
@@ -88,17 +87,6 @@ impl Origins {
     pub(super) fn convert_versions(&self, index: u64, write: &mut Write) {
         let branch = self.branches.range(index + 1..).next();
         let Some(&Some(shared)) = branch.and_then(|(_, branch)| self.shared_positions.get(branch)) else { return };
-        for change in &mut write.changes {
-            if change.if_version > Some(shared) {
-                change.if_version = Some(if change.follows_own_writes() { shared } else { UNMATCHED_VERSION });
-            }
-            change.read_version = change.read_version.min(Some(shared));
-            // Only a `put` resolves a conflict. Any other operation on a marker makes the whole write a conflict.
-            if change.key.collection == RESOLVED_CONFLICT_COLLECTION
-                && change.key.id.parse().is_ok_and(|position: u64| position > shared.0)
-            {
-                change.operation = Operation::Patch;
-            }
-        }
+        write.lower_versions(shared);
     }
 }

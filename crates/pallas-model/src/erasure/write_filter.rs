@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use pallas_codec::entry::{Operation, RecordKey};
+use pallas_codec::entry::{Operation, Outcome, RecordKey};
 use pallas_wire::attachment::{Attachment, get_progress_id};
 use pallas_wire::collection::CHUNK_COLLECTION;
 use pallas_wire::write::{AdmittedWrite, Authorization, Change};
@@ -73,7 +73,7 @@ impl WriteFilter {
             }
         }
         if !removed.is_empty() && !admitted.is_refused() {
-            admitted.authorization = Authorization::Erased;
+            admitted.authorization = Authorization::create_rejection(Outcome::Erased);
         }
         removed
     }

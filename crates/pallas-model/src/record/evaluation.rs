@@ -7,7 +7,7 @@ use pallas_codec::entry::{LogEntry, Operation, Outcome, RecordKey, WriteId, Writ
 use pallas_wire::attachment::{Attachment, is_progress_key};
 use pallas_wire::collection::{CHUNK_COLLECTION, RESOLVED_CONFLICT_COLLECTION, get_owning_collection};
 use pallas_wire::untagged_producers::UntaggedProducers;
-use pallas_wire::write::{AdmittedWrite, Authorization, Change, Receipt, Rules};
+use pallas_wire::write::{AdmittedWrite, Change, Permission, Receipt, Rules};
 
 use super::log_reader::LogReader;
 use super::open_record::OpenRecord;
@@ -79,7 +79,8 @@ impl<'a, L: LogReader + ?Sized> Evaluator<'a, L> {
         };
         if !outcome.is_effective() {
             entries.iter_mut().for_each(|entry| entry.outcome = outcome);
-        } else if let Authorization::Salvaged { overwriting_indexes } = &admitted.authorization {
+        } else {
+            let overwriting_indexes = &admitted.authorization.overwriting_indexes;
             for (entry, _) in entries.iter_mut().zip(0..).filter(|(_, index)| overwriting_indexes.contains(index)) {
                 (entry.outcome, outcome) = (Outcome::Overwrote, Outcome::Overwrote);
             }
@@ -105,17 +106,12 @@ impl<'a, L: LogReader + ?Sized> Evaluator<'a, L> {
         if changes.is_empty() {
             return Ok(Some(Outcome::Lost));
         }
-        if admitted.is_refused() {
-            return Ok(Some(Outcome::Refused));
-        }
-        if admitted.authorization == Authorization::Erased {
-            return Ok(Some(Outcome::Erased));
+        if let Some(outcome) = admitted.authorization.rejection {
+            return Ok(Some(outcome));
         }
         for marker in changes.iter().filter(|change| is_resolution(admitted, change)) {
             let Some(conflict) = self.find_resolved_conflict(marker)? else { return Ok(Some(Outcome::Conflict)) };
-            if let Authorization::PermittedWithin(collections)
-            | Authorization::PermittedForStore { resolvable_collections: Some(collections), .. } =
-                &admitted.authorization
+            if let Permission::ResolvesWithin(collections) = &admitted.authorization.permission
                 && conflict.outcome != Outcome::Lost
                 && !collections.contains(get_owning_collection(&conflict.key))
             {
@@ -181,7 +177,7 @@ impl<'a, L: LogReader + ?Sized> Evaluator<'a, L> {
     ) -> Result<InheritedWrites, L::Error> {
         let (producer, record) = (admitted.write.id.producer, self.open_record(admitted, changes)?);
         let mut versions = changes.iter().filter_map(|(change, _)| change.if_version.or(change.read_version));
-        let is_needed = admitted.get_rules() >= Rules::V0_4
+        let is_needed = admitted.authorization.rules >= Rules::V0_4
             && producer.has_store_tag()
             && versions.any(|version| record.may_have_untagged_write_after(version));
         let store_tag = producer.get_store_tag();
@@ -308,10 +304,9 @@ impl ResultSizes {
 
 /// If `change` records the progress of an upload, returns the number of bytes that earlier writes must have added.
 fn find_upload_offset(admitted: &AdmittedWrite, change: &Change) -> Option<usize> {
-    let is_checked = matches!(
-        admitted.authorization,
-        Authorization::PermittedIfContiguous | Authorization::PermittedForStore { .. }
-    );
+    // Salvage sets the progress that the branch had reached.
+    let is_checked =
+        admitted.authorization.rules >= Rules::V0_3 && admitted.authorization.overwriting_indexes.is_empty();
     if !is_checked || !is_progress_key(&change.key) {
         return None;
     }

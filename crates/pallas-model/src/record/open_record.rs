@@ -86,8 +86,8 @@ impl OpenRecord {
         }
         match reader.rules {
             Rules::V0_1 => Ok(false),
-            Rules::V0_2 => Ok(!self.has_replaced_unseen_write(log, &change.key, reader)?),
-            Rules::V0_4 => self.has_only_own_writes(log, &change.key, reader),
+            Rules::V0_2 | Rules::V0_3 => Ok(!self.has_replaced_unseen_write(log, &change.key, reader)?),
+            Rules::V0_4 | Rules::V0_5 => self.has_only_own_writes(log, &change.key, reader),
         }
     }
 

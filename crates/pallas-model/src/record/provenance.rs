@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use indexmap::IndexMap;
 use pallas_codec::entry::{LogEntry, ProducerId, WritePosition};
-use pallas_wire::write::{AdmittedWrite, Authorization, Rules};
+use pallas_wire::write::{AdmittedWrite, Rules};
 use serde::{Deserialize, Serialize};
 
 use super::document::{Depth, Diff, Document, MemberDiff};
@@ -32,11 +32,8 @@ impl<'a> Reader<'a> {
         Self {
             device: &admitted.device,
             producer: admitted.write.id.producer,
-            is_tag_shared: matches!(
-                admitted.authorization,
-                Authorization::PermittedForStore { is_tag_shared: true, .. }
-            ),
-            rules: admitted.get_rules(),
+            is_tag_shared: admitted.authorization.is_tag_shared,
+            rules: admitted.authorization.rules,
             read_version: WritePosition(0),
             inherited,
         }
@@ -127,18 +124,18 @@ impl Authorship {
         let Reader { device, producer, is_tag_shared, rules, read_version, .. } = reader;
         let other_device_position = self.names.get_other_device_position(device);
         match rules {
-            Rules::V0_1 | Rules::V0_2 => other_device_position > read_version,
-            Rules::V0_4 if is_tag_shared => {
+            Rules::V0_1 | Rules::V0_2 | Rules::V0_3 => other_device_position > read_version,
+            _ if is_tag_shared => {
                 other_device_position.max(self.openings.get_other_tag_position(producer.get_opening_tag()))
                     > read_version
             }
             // A tag outlasts a change of the device name. The server marks one that two stores have as shared.
-            Rules::V0_4 if producer.has_store_tag() => {
+            _ if producer.has_store_tag() => {
                 self.tagged.get_other_tag_position(producer.get_store_tag()) > read_version
                     || self.untagged.has_foreign_write(reader)
             }
             // A store's untagged writes precede its tagged ones, so a tagged write belongs to another store.
-            Rules::V0_4 => other_device_position.max(self.tagged.last_position) > read_version,
+            _ => other_device_position.max(self.tagged.last_position) > read_version,
         }
     }
 

@@ -1,19 +1,19 @@
 //! What the role of a device lets it read and write.
 
-use pallas_codec::entry::RecordKey;
+use pallas_codec::entry::{Outcome, RecordKey};
 use pallas_wire::collection::RESOLVED_CONFLICT_COLLECTION;
 use pallas_wire::identity::{Access, Collections};
 use pallas_wire::query::{ChangeFilter, Query, QueryResult, Selection};
-use pallas_wire::write::{Authorization, Write};
+use pallas_wire::write::{Authorization, Permission, Write};
 
 pub fn authorize_write(access: &Access, write: &Write) -> Authorization {
     let mut keys = write.changes.iter().map(|change| &change.key);
     match &access.write {
-        _ if !keys.clone().all(|key| access.can_write_key(key)) => Authorization::Refused,
+        _ if !keys.clone().all(|key| access.can_write_key(key)) => Authorization::create_rejection(Outcome::Refused),
         Collections::Only(names) if keys.any(|key| key.collection == RESOLVED_CONFLICT_COLLECTION) => {
-            Authorization::PermittedWithin(names.clone())
+            Authorization { permission: Permission::ResolvesWithin(names.clone()), ..Authorization::default() }
         }
-        _ => Authorization::Permitted,
+        _ => Authorization::default(),
     }
 }
 

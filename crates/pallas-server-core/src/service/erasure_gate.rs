@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use pallas_codec::entry::{WriteId, WritePosition};
+use pallas_codec::entry::{Outcome, WriteId, WritePosition};
 use pallas_model::erasure::{Erasure, ErasureIndex, WriteFilter};
 use pallas_wire::attachment::is_progress_key;
 use pallas_wire::client_message::NEXT_WRITE_PRODUCER;
@@ -14,7 +14,7 @@ use pallas_wire::erasure::{BranchPosition, ErasureMarker, is_marker_write};
 use pallas_wire::identity::Peer;
 use pallas_wire::ids::ConnectionId;
 use pallas_wire::simulation::{Mutation, RareState};
-use pallas_wire::write::{AdmittedWrite, Authorization, Change, Receipt, Write};
+use pallas_wire::write::{AdmittedWrite, Authorization, Change, Receipt, Rules, Write};
 
 use super::Service;
 use super::first_backlogs::FirstBacklogs;
@@ -188,16 +188,17 @@ impl ErasureGate {
         });
         let has_new_rules = self.format_level >= FormatLevel::V0_3;
         let changes = &mut admitted.write.changes;
-        match admitted.authorization {
-            Authorization::Erased if has_new_rules => RareState::ErasedWriteLogged.record(),
-            Authorization::Erased => {
+        let is_unchecked = admitted.authorization == Authorization::default();
+        match admitted.authorization.rejection {
+            Some(Outcome::Erased) if has_new_rules => RareState::ErasedWriteLogged.record(),
+            Some(Outcome::Erased) => {
                 changes.iter_mut().for_each(|change| change.if_version = Some(UNMATCHED_VERSION));
-                admitted.authorization = Authorization::Permitted;
+                admitted.authorization = Authorization::default();
             }
             // A correction sets the progress that the branch had reached.
-            Authorization::Permitted if is_generated_by_salvage(id) => return is_filtered,
-            Authorization::Permitted if has_new_rules && changes.iter().any(|change| is_progress_key(&change.key)) => {
-                admitted.authorization = Authorization::PermittedIfContiguous;
+            _ if is_generated_by_salvage(id) => return is_filtered,
+            _ if is_unchecked && has_new_rules && changes.iter().any(|change| is_progress_key(&change.key)) => {
+                admitted.authorization.rules = Rules::V0_3;
             }
             _ => return is_filtered,
         }

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use pallas_codec::entry::{ProducerId, WriteId};
 use pallas_wire::ids::ConnectionId;
-use pallas_wire::write::{AdmittedWrite, Authorization};
+use pallas_wire::write::{AdmittedWrite, Rules};
 
 use super::offer_queue::OfferedWrite;
 use crate::effect::Source;
@@ -47,7 +47,8 @@ impl SharedTags {
 
     /// Returns whether another store uses the tag of `admitted`, which is not marked so yet.
     pub fn lacks_mark(&self, admitted: &AdmittedWrite) -> bool {
-        matches!(admitted.authorization, Authorization::PermittedForStore { is_tag_shared: false, .. })
+        admitted.authorization.rules >= Rules::V0_4
+            && !admitted.authorization.is_tag_shared
             && self.shared_tags.contains(&admitted.write.id.producer.get_store_tag())
     }
 
@@ -55,9 +56,8 @@ impl SharedTags {
         if offered.is_tag_evaluated
             && self.lacks_mark(&offered.admitted)
             && let Source::Device(connection) = source
-            && let Authorization::PermittedForStore { is_tag_shared, .. } = &mut offered.admitted.authorization
         {
-            *is_tag_shared = true;
+            offered.admitted.authorization.is_tag_shared = true;
             offered.chunk_data = offered.chunk_data.take().map(|_| encode_large_write(&offered.admitted));
             let notice = (connection, offered.admitted.write.id.producer.get_store_tag());
             self.notices.extend((self.notices.last() != Some(&notice)).then_some(notice));

@@ -10,7 +10,7 @@ use pallas_wire::attachment::{Attachment, AttachmentKey};
 use pallas_wire::collection::{CHUNK_COLLECTION, RESOLVED_CONFLICT_COLLECTION};
 use pallas_wire::erasure::ErasureTarget;
 use pallas_wire::identity::Access;
-use pallas_wire::write::{AdmittedWrite, Authorization, Change, Write};
+use pallas_wire::write::{AdmittedWrite, Authorization, Change, Rules, Write};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -193,8 +193,8 @@ impl Generator {
         let producer = ProducerId([device as u8; 12]).with_store_tag([device as u8; 3]);
         let id = WriteId { producer, sequence: self.sequences[device] };
         let write = Write { id, previous_producer_write: None, time_ms: self.get_time_ms(), changes };
-        let authorization = Authorization::PermittedForStore { resolvable_collections: None, is_tag_shared: false };
-        self.save_write(AdmittedWrite { write, device: DEVICE_NAMES[device].into(), authorization });
+        let authorization = Authorization::with_rules(Rules::V0_4);
+        self.save_write(AdmittedWrite { write, device: DEVICE_NAMES[device].into(), authorization, context: None });
     }
 
     fn save_write(&mut self, admitted: AdmittedWrite) {

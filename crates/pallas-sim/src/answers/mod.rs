@@ -174,8 +174,11 @@ impl Simulation {
                 write.id,
                 write.changes
             ));
-            let authorization = Authorization::Permitted.upgrade_rules(self.format_level);
-            append_writes(&mut self.oracle.log, &[AdmittedWrite { write, device: device.into(), authorization }])[0]
+            let authorization = Authorization::default().upgrade_rules(self.format_level);
+            append_writes(
+                &mut self.oracle.log,
+                &[AdmittedWrite { write, device: device.into(), authorization, context: None }],
+            )[0]
         })
     }
 

@@ -34,7 +34,7 @@ fn evaluate_last_write(writes: &[(ProducerId, Change)]) -> [Outcome; 2] {
             let mut admitted = admit_write(device, vec![change.clone()]);
             let sequence = writes[..=index].iter().filter(|(other, _)| other == producer).count() as u64;
             admitted.write.id = WriteId { producer: *producer, sequence };
-            AdmittedWrite { authorization: Authorization::Permitted.upgrade_rules(level), ..admitted }
+            AdmittedWrite { authorization: Authorization::default().upgrade_rules(level), ..admitted }
         }));
         let logs = [1, 3, usize::MAX].map(|group_size| {
             let mut entries = Vec::new();

@@ -117,7 +117,10 @@ fn only_an_existing_conflict_is_resolved_only_once_and_only_by_a_role_that_could
         (2, "stock", Applied),
         (2, "stock", Conflict),
     ] {
-        log.authorization = Some(Authorization::PermittedWithin([collection.to_owned()].into()));
+        log.authorization = Some(Authorization {
+            permission: Permission::ResolvesWithin([collection.to_owned()].into()),
+            ..Authorization::default()
+        });
         let outcome = log.append_write("bo", [create_marker(position), create_change("a", Increment, r#"{"n":1}"#)]);
         assert_eq!(outcome, expected, "position {position}, role for {collection}");
     }
@@ -127,7 +130,7 @@ fn only_an_existing_conflict_is_resolved_only_once_and_only_by_a_role_that_could
 #[test]
 fn a_write_of_batch_format_1_keeps_its_outcome() {
     let decode_flag = |is_refused: bool| postcard::from_bytes(&postcard::to_stdvec(&is_refused).unwrap()).ok();
-    assert_eq!(decode_flag(true), Some(Authorization::Refused));
+    assert_eq!(decode_flag(true), Some(Authorization::create_rejection(Refused)));
     let mut log = Log { authorization: decode_flag(false), ..Log::default() };
     log.append_write("bo", [create_change("a", Put, r#"{"a":1,"n":1.5}"#)]);
     for (change, expected) in [
@@ -145,7 +148,7 @@ fn a_write_of_batch_format_1_keeps_its_outcome() {
 /// Returns the outcomes at format levels 3 and 4 of a patch by "ana", who has read only the first of `writes`.
 fn evaluate_nested_patch(writes: &[(&str, Operation, &'static str)]) -> [Outcome; 2] {
     [FormatLevel::V0_3, FormatLevel::V0_4].map(|level| {
-        let mut log = Log { authorization: Some(Authorization::Permitted.upgrade_rules(level)), ..Log::default() };
+        let mut log = Log { authorization: Some(Authorization::default().upgrade_rules(level)), ..Log::default() };
         for &(device, operation, value) in writes {
             log.append_write(device, [create_change("a", operation, value)]);
         }

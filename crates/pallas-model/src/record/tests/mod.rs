@@ -8,7 +8,7 @@ use bytes::Bytes;
 use pallas_codec::entry::Operation::{Delete, Increment, Patch, Put};
 use pallas_codec::entry::Outcome::{Applied, Conflict, Lost, Overwrote, Refused};
 use pallas_codec::entry::{LogEntry, Operation, Outcome, ProducerId, RecordKey, WriteId, WritePosition};
-use pallas_wire::write::{AdmittedWrite, Authorization, Change, MAX_WRITE_BYTES, Write};
+use pallas_wire::write::{AdmittedWrite, Authorization, Change, MAX_WRITE_BYTES, Permission, Rules, Write};
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 use serde_json::Value;
@@ -37,13 +37,13 @@ fn admit_write(device: &str, changes: Vec<Change>) -> AdmittedWrite {
 struct Log {
     entries: Vec<LogEntry>,
     writes: Vec<AdmittedWrite>,
-    /// That of the next writes, if it is not [`Authorization::Permitted`].
+    /// That of the next writes, if it is not the default.
     authorization: Option<Authorization>,
 }
 
 impl Log {
     fn append_write(&mut self, device: &str, changes: impl Into<Vec<Change>>) -> Outcome {
-        let authorization = self.authorization.clone().unwrap_or(Authorization::Permitted);
+        let authorization = self.authorization.clone().unwrap_or_default();
         let admitted = [AdmittedWrite { authorization, ..admit_write(device, changes.into()) }];
         let receipt = append_writes(&mut self.entries, &admitted)[0];
         self.writes.extend(admitted);
@@ -157,7 +157,7 @@ fn lost_invalid_and_refused_writes_take_a_position_and_change_nothing() {
     let mut log = Log::default();
     assert_eq!(log.append_write("ana", []), Lost);
     assert_eq!(log.append_write("ana", [create_change("a", Put, "[1]")]), Conflict);
-    log.authorization = Some(Authorization::Refused);
+    log.authorization = Some(Authorization::create_rejection(Outcome::Refused));
     assert_eq!(log.append_write("ana", [create_change("a", Put, "{}")]), Refused);
     assert_eq!((log.get_record("a"), log.get_position()), (None, 3));
 }
@@ -229,7 +229,7 @@ fn an_upload_with_a_missing_part_is_not_published() {
     for (chunk_indexes, expected) in
         [([0, 1, 2], Applied), ([0, 0, 1], Applied), ([0, 2, 3], Conflict), ([1, 2, 3], Conflict)]
     {
-        let mut log = Log { authorization: Some(Authorization::PermittedIfContiguous), ..Log::default() };
+        let mut log = Log { authorization: Some(Authorization::with_rules(Rules::V0_3)), ..Log::default() };
         let outcomes = chunk_indexes.map(|index| {
             let (key, size) = (AttachmentKey::new("cards", "1", "scan"), (index + 1) * ATTACHMENT_CHUNK_BYTES);
             let upload = Attachment { key, content_type: String::new(), size, upload_id: "upload".into() };

@@ -10,7 +10,7 @@ use pallas_wire::collection::ATTACHMENT_COLLECTION;
 use pallas_wire::compatibility::FormatLevel;
 use pallas_wire::erasure::is_marker_write;
 use pallas_wire::simulation::{Mutation, RareState};
-use pallas_wire::write::{AdmittedWrite, Authorization, Change, MAX_BATCH_CHANGES, MAX_WRITE_BYTES, Write};
+use pallas_wire::write::{AdmittedWrite, Authorization, Change, MAX_BATCH_CHANGES, MAX_WRITE_BYTES, Rules, Write};
 
 use super::effects::{Effects, is_edit};
 use super::history::{KeyEntry, parse_resolution_key};
@@ -101,13 +101,12 @@ impl Replay {
             return self.convert_marker_write(run_query, admitted, rank);
         }
         admitted.authorization = match outcome {
-            Outcome::Refused => Authorization::Refused,
-            Outcome::Erased => Authorization::Erased,
+            Outcome::Refused | Outcome::Erased => Authorization::create_rejection(outcome),
             _ => admitted.authorization,
         };
         self.apply_markers(&mut admitted, rank, outcome.is_effective(), planned);
         let is_effective = outcome.is_effective()
-            && admitted.authorization != Authorization::Erased
+            && admitted.authorization.rejection != Some(Outcome::Erased)
             && !self.repeats_resolution(run_query, &admitted.write)?
             && self.remove_resolutions(&mut admitted.write)
             && self.guard_changes(run_query, &mut admitted)?;
@@ -204,7 +203,7 @@ impl Replay {
         let indexes = (0..).zip(origins).filter(|(_, origin)| origin.outcome == Outcome::Overwrote);
         let overwriting_indexes = BTreeSet::from_iter(indexes.map(|(index, _)| index));
         if !overwriting_indexes.is_empty() && self.format_level >= FormatLevel::V0_4 {
-            admitted.authorization = Authorization::Salvaged { overwriting_indexes };
+            admitted.authorization = Authorization { overwriting_indexes, ..Authorization::with_rules(Rules::V0_4) };
             return Vec::new();
         }
         // The older rules compare with a version read only in a change without a precondition. So that moves to a further

@@ -110,10 +110,10 @@ fn create_part(salvaged: &SalvagedWrite, id: WriteId, changes: &[(&Change, &Orig
         (Change { if_version: None, ..change.clone() }, origin)
     };
     let (changes, origins) = changes.iter().map(remove_precondition).unzip();
-    let AdmittedWrite { write, device, authorization } = &salvaged.admitted;
+    let AdmittedWrite { write, device, authorization, .. } = &salvaged.admitted;
     let (write, device, authorization) = (Write { id, changes, ..*write }, device.clone(), authorization.clone());
     SalvagedWrite {
-        admitted: AdmittedWrite { write, device, authorization },
+        admitted: AdmittedWrite { write, device, authorization, context: None },
         positions: salvaged.positions.clone(),
         origins,
     }

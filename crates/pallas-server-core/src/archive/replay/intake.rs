@@ -156,7 +156,7 @@ impl Replay {
             let write = Write { id: derive_write_id(write.id, key), changes, ..*write };
             let (device, authorization) = (salvaged.admitted.device.clone(), salvaged.admitted.authorization.clone());
             SalvagedWrite {
-                admitted: AdmittedWrite { write, device, authorization },
+                admitted: AdmittedWrite { write, device, authorization, context: None },
                 positions: positions.clone(),
                 origins,
             }

@@ -4,7 +4,7 @@ use pallas_codec::entry::{LogEntry, Operation, ProducerId};
 use pallas_model::record::{Evaluator, KeyState, LogReader, RecordReplay, append_writes};
 use pallas_wire::collection::ORIGIN_COLLECTION;
 use pallas_wire::query::{Page, Query, QueryResult, Record};
-use pallas_wire::write::{Authorization, Change, Receipt, Write};
+use pallas_wire::write::{Change, Receipt, Write};
 
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -21,7 +21,7 @@ fn append_write(log: &mut Vec<LogEntry>, producer: u8, changes: &[(&str, Operati
     };
     let write =
         Write { id, previous_producer_write: None, time_ms: 0, changes: changes.iter().map(create_change).collect() };
-    append_writes(log, &[AdmittedWrite { write, device: "phone".into(), authorization: Authorization::Permitted }]);
+    append_writes(log, &[AdmittedWrite::new(write, "phone".into())]);
 }
 
 /// Skips the edits whose record is missing, as the record store does.

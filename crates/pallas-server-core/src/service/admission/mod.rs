@@ -15,7 +15,7 @@ use pallas_wire::ids::ConnectionId;
 use pallas_wire::simulation::{Mutation, RareState};
 use pallas_wire::time::Instant;
 use pallas_wire::untagged_producers::UntaggedProducers;
-use pallas_wire::write::{AdmittedWrite, Authorization, MAX_BATCH_CHANGES, MAX_WRITE_BYTES, Receipt, Write};
+use pallas_wire::write::{AdmittedWrite, MAX_BATCH_CHANGES, MAX_WRITE_BYTES, Receipt, Rules, Write};
 
 use self::bulk_shares::BulkShares;
 pub use self::bulk_shares::compute_bulk_share;
@@ -181,10 +181,10 @@ impl Admission {
             let authorization = authorize_write(&peer.access, &write).upgrade_rules(format_level);
             let is_tag_evaluated = write.id.producer.has_store_tag()
                 && peer.supports(Feature::SharedStoreTags)
-                && matches!(authorization, Authorization::PermittedForStore { .. });
+                && authorization.rules >= Rules::V0_4;
             self.shared_tags.record_write(write.id);
             self.upgraded_stores.record_producer(write.id.producer);
-            let admitted = AdmittedWrite { write, device: peer.name.clone(), authorization };
+            let admitted = AdmittedWrite { write, device: peer.name.clone(), authorization, context: None };
             let mut offered = OfferedWrite::new(admitted, is_outbox_start && index == 0);
             (offered.is_granted, offered.is_tag_evaluated) = (is_granted, is_tag_evaluated);
             self.shared_tags.mark_write(source, &mut offered);

@@ -12,7 +12,7 @@ use pallas_codec::entry::{LogEntry, Outcome, RecordKey, WriteId, WritePosition};
 use pallas_wire::attachment::Attachment;
 use pallas_wire::collection::{ATTACHMENT_COLLECTION, CHUNK_COLLECTION};
 use pallas_wire::compatibility::FormatLevel;
-use pallas_wire::write::{AdmittedWrite, Authorization, Change, MAX_BATCH_CHANGES, MAX_WRITE_BYTES, Write};
+use pallas_wire::write::{AdmittedWrite, Authorization, Change, MAX_BATCH_CHANGES, MAX_WRITE_BYTES, Rules, Write};
 
 use super::effects::Effects;
 use super::groups::Group;
@@ -266,15 +266,15 @@ impl Replay {
         let mut device = entry.device.clone();
         let (changes, authorization) = match logged.get_branch_outcome()? {
             Outcome::Conflict => {
-                (vec![Change { if_version: Some(UNMATCHED_VERSION), ..change }], Authorization::Permitted)
+                (vec![Change { if_version: Some(UNMATCHED_VERSION), ..change }], Authorization::default())
             }
-            Outcome::Refused => (vec![change], Authorization::Refused),
+            Outcome::Refused => (vec![change], Authorization::create_rejection(Outcome::Refused)),
             // Under the older rules no write overwrites its own change, so the overwritten value becomes the conflict.
             Outcome::Overwrote if self.format_level < FormatLevel::V0_4 => {
                 let overwritten =
                     history.create_change(history.expected.as_ref()?.overwritten_values.get(&index)?.as_ref());
                 device = SERVER_AUTHOR.into();
-                (vec![Change { if_version: Some(UNMATCHED_VERSION), ..overwritten }], Authorization::Permitted)
+                (vec![Change { if_version: Some(UNMATCHED_VERSION), ..overwritten }], Authorization::default())
             }
             // The copy would repeat a covered value, so the correction goes first.
             Outcome::Overwrote if history.uncovered_value.is_none() => {
@@ -282,7 +282,10 @@ impl Replay {
                 let current =
                     history.actual.value.as_ref().filter(|value| !self.is_upload_erased(&entry.key, Some(value)));
                 let [first, last] = [overwritten.as_ref(), current].map(|value| history.create_change(value));
-                (vec![first, change, last], Authorization::Salvaged { overwriting_indexes: [1].into() })
+                (
+                    vec![first, change, last],
+                    Authorization { overwriting_indexes: [1].into(), ..Authorization::with_rules(Rules::V0_4) },
+                )
             }
             _ => return None,
         };
@@ -290,7 +293,7 @@ impl Replay {
             && !changes.iter().any(|change| self.erasures.is_erased_upload_part(change));
         let id = generate_copy_id(self.fork.branch, entry, history.get_last_position());
         let write = Write { id, previous_producer_write: None, time_ms: entry.time_ms, changes };
-        is_loggable.then(|| AdmittedWrite { write, device, authorization })
+        is_loggable.then(|| AdmittedWrite { write, device, authorization, context: None })
     }
 
     fn create_resolution(&self, entry: &LogEntry, is_retry: bool) -> Change {
