@@ -38,7 +38,8 @@ impl Site {
         {
             self.replace_ensemble(ensemble);
         }
-        let selector = SetSelector { presence: &mut self.presence, now: self.now, has_statistics: true };
+        let selector =
+            SetSelector { presence: &mut self.presence, costs: &self.link.costs, now: self.now, has_statistics: true };
         if let Some(voters) = selector.select_voters(&voters, self.config.max_voter_count, &mut self.selection_rng)
             && self.ping_nominees(&voters)
         {
@@ -50,7 +51,8 @@ impl Site {
     fn select_ensemble(&mut self) -> Option<Ensemble> {
         let (members, max_size) =
             (self.register.get_ensemble().map_or(&[][..], AsRef::as_ref), self.config.max_ensemble_size);
-        let mut selector = SetSelector { presence: &mut self.presence, now: self.now, has_statistics: true };
+        let mut selector =
+            SetSelector { presence: &mut self.presence, costs: &self.link.costs, now: self.now, has_statistics: true };
         selector.select_ensemble(members, self.register.saved.batch, max_size, &mut self.selection_rng)
     }
 
@@ -60,7 +62,7 @@ impl Site {
         {
             self.register.value.set_archive(root);
             self.archive.set_register_value(&self.register.value);
-            self.archive.on_committed(self.now, &mut self.presence);
+            self.archive.on_committed(self.now, &mut self.presence, &mut self.link);
         }
     }
 
@@ -68,13 +70,13 @@ impl Site {
         if self.can_save_writes() {
             self.save_writes();
         }
-        self.archive.request_seal(self.now, &mut self.presence);
+        self.archive.request_seal(self.now, &mut self.presence, &mut self.link);
     }
 
     pub fn save_batch(&mut self, raw_bytes: u64) {
         let saved = &mut self.register.saved;
         *saved = LogPoint { batch: saved.batch.next(), write: WritePosition(saved.write.0 + raw_bytes), ..*saved };
-        self.archive.on_saved(self.now, &mut self.presence, *saved, raw_bytes);
+        self.archive.on_saved(self.now, &mut self.presence, &mut self.link, *saved, raw_bytes);
         self.register.saved_at = self.get_time();
     }
 

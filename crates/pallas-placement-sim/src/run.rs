@@ -107,6 +107,7 @@ fn run_check(site: &mut Site) -> Verdict {
     site.archive.on_event(
         site.now,
         &mut site.presence,
+        &mut site.link,
         ArchiveEvent::Requested { request: RequestId(0), body: AdminRequest::CheckReadiness },
     );
     loop {

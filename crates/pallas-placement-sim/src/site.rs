@@ -6,6 +6,7 @@ use std::time::Duration;
 use pallas_codec::signing::PublicKey;
 use pallas_device_core::power::RESTRICTED_VOTER_WAIT_DURATION;
 use pallas_server_core::archive::{AdminReply, Archive, ArchiveConfig, ArchiveEffect, ArchiveEvent};
+use pallas_server_core::link::Link;
 use pallas_server_core::membership::presence::Presence;
 use pallas_wire::holder_message::{HolderRequest, HolderResponse};
 use pallas_wire::ids::{Epoch, Member, StoreId};
@@ -44,6 +45,7 @@ pub enum Event {
 pub struct Site {
     pub now: Instant,
     pub presence: Presence,
+    pub link: Link,
     pub archive: Archive,
     pub config: ArchiveConfig,
     pub selection_rng: ChaCha8Rng,
@@ -81,6 +83,7 @@ impl Site {
             now: Instant::default(),
             workspace: Workspace::new(config.merge_policy, stripe_bytes),
             presence: Presence::new(config.presence_slot),
+            link: Link::default(),
             archive: Archive::new(config.clone(), rng.random()),
             config,
             selection_rng: rng.clone(),
@@ -94,9 +97,15 @@ impl Site {
             responses: VecDeque::new(),
             link_busy_until: Instant::default(),
         };
-        site.archive.start_epoch(site.now, &mut site.presence, Epoch { generation: 0, number: 1 }, Default::default());
+        site.archive.start_epoch(
+            site.now,
+            &mut site.presence,
+            &mut site.link,
+            Epoch { generation: 0, number: 1 },
+            Default::default(),
+        );
         site.handle_outputs();
-        site.archive.on_serving(site.now, &mut site.presence);
+        site.archive.on_serving(site.now, &mut site.presence, &mut site.link);
         site
     }
 
@@ -122,7 +131,13 @@ impl Site {
             self.now = [response_time, event_time, timer_time].into_iter().flatten().fold(end, Instant::min);
             if let Some((_, index, response)) = self.responses.pop_front_if(|(time, ..)| *time == self.now) {
                 if self.devices[index].is_online {
-                    self.archive.on_message(self.now, &mut self.presence, self.devices[index].member, response);
+                    self.archive.on_message(
+                        self.now,
+                        &mut self.presence,
+                        &mut self.link,
+                        self.devices[index].member,
+                        response,
+                    );
                 }
             } else if event_time == Some(self.now)
                 && let Some((_, event)) = self.events.pop_first()
@@ -130,7 +145,7 @@ impl Site {
                 self.record_write_availability();
                 self.handle_event(event);
             } else if timer_time == Some(self.now) {
-                self.archive.on_timer(self.now, &mut self.presence);
+                self.archive.on_timer(self.now, &mut self.presence, &mut self.link);
             } else {
                 return;
             }
@@ -163,10 +178,10 @@ impl Site {
         if is_online {
             self.disconnect_device(index);
             self.devices[index].is_connected = true;
-            self.archive.on_online(self.now, &mut self.presence, member, index.to_string().into());
+            self.archive.on_online(self.now, &mut self.presence, &mut self.link, member, index.to_string().into());
             self.presence.set_background(member.into(), is_in_background);
             let capacity = self.devices[index].handle_request(HolderRequest::ReportCapacity);
-            self.archive.on_message(self.now, &mut self.presence, member, capacity);
+            self.archive.on_message(self.now, &mut self.presence, &mut self.link, member, capacity);
             self.schedule_reconfiguration();
         } else if is_in_range {
             // A phone closes its connection before it sleeps.
@@ -197,7 +212,7 @@ impl Site {
 
     fn disconnect_device(&mut self, index: usize) {
         if std::mem::take(&mut self.devices[index].is_connected) {
-            self.archive.on_offline(self.now, &mut self.presence, self.devices[index].member);
+            self.archive.on_offline(self.now, &mut self.presence, &mut self.link, self.devices[index].member);
             self.schedule_reconfiguration();
         }
     }
@@ -211,10 +226,15 @@ impl Site {
                     ArchiveEffect::Reply { result, .. } => self.last_reply = result.ok(),
                     ArchiveEffect::Run { job, work, .. } => {
                         let result = Ok(self.workspace.run_work(work));
-                        self.archive.on_event(self.now, &mut self.presence, ArchiveEvent::Finished { job, result });
+                        self.archive.on_event(
+                            self.now,
+                            &mut self.presence,
+                            &mut self.link,
+                            ArchiveEvent::Finished { job, result },
+                        );
                     }
                 }
-            } else if let Some(root) = self.archive.take_proposal(self.now, &mut self.presence) {
+            } else if let Some(root) = self.archive.take_proposal(self.now, &mut self.presence, &mut self.link) {
                 self.register.proposed_root = Some(root);
                 self.commit_proposed_root();
             } else {

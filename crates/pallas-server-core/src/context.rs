@@ -21,6 +21,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::archive::Archive;
+use crate::link::Link;
 use crate::local_copy::{LocalValue, StripeList};
 use crate::membership::presence::Presence;
 use crate::membership::roster::RosterContext;
@@ -91,6 +92,7 @@ pub(crate) struct Context {
     pub rng: ChaCha8Rng,
     pub sessions: BTreeMap<ConnectionId, Session>,
     pub presence: Presence,
+    pub link: Link,
     pub archive: Archive,
     pub is_link_saturated: bool,
     /// The highest generation in which this process has proposed a restore point.
@@ -107,6 +109,7 @@ impl Context {
             now,
             candidate: CandidateId(rng.random()),
             presence: Presence::new(config.archive.presence_slot),
+            link: Link::default(),
             archive: Archive::new(config.archive.clone(), rng.random()),
             config,
             rng,
@@ -120,22 +123,30 @@ impl Context {
 
     /// Returns the voters that should replace `current`, or `None` to keep them.
     pub fn select_voters(&mut self, current: &[Member]) -> Option<Vec<Member>> {
-        let selector =
-            SetSelector { presence: &mut self.presence, now: self.now, has_statistics: self.archive.has_statistics() };
+        let selector = SetSelector {
+            presence: &mut self.presence,
+            costs: &self.link.costs,
+            now: self.now,
+            has_statistics: self.archive.has_statistics(),
+        };
         selector.select_voters(current, self.config.archive.max_voter_count, &mut self.rng)
     }
 
     /// Returns the ensemble that should replace `current`, or `None` to keep it or if too few devices are online.
     pub fn select_ensemble(&mut self, current: Option<&Ensemble>) -> Option<Ensemble> {
         let (members, max_size) = (current.map_or(&[][..], AsRef::as_ref), self.config.archive.max_ensemble_size);
-        let mut selector =
-            SetSelector { presence: &mut self.presence, now: self.now, has_statistics: self.archive.has_statistics() };
+        let mut selector = SetSelector {
+            presence: &mut self.presence,
+            costs: &self.link.costs,
+            now: self.now,
+            has_statistics: self.archive.has_statistics(),
+        };
         selector.select_ensemble(members, self.archive.saved_point().batch, max_size, &mut self.rng)
     }
 
     /// Orders `members` at random within three classes: measured as fast, unmeasured, and slow.
     pub fn shuffle_fast_first(&mut self, members: &mut [Member]) {
-        let costs = &self.presence.link_costs;
+        let costs = &self.link.costs;
         members.shuffle(&mut self.rng);
         members.sort_by_cached_key(|&member| {
             (self.is_slow(member), costs.needs_long_sample(self.presence.get_holder_id(member)))
@@ -147,11 +158,11 @@ impl Context {
     }
 
     pub fn is_slow(&self, member: Member) -> bool {
-        self.presence.link_costs.is_slow(self.presence.get_holder_id(member))
+        self.link.costs.is_slow(self.presence.get_holder_id(member))
     }
 
     pub fn get_link_cost(&self, connection: ConnectionId) -> ByteCost {
-        let costs = &self.presence.link_costs;
+        let costs = &self.link.costs;
         self.find_holder(connection).map_or(costs.base_cost(), |holder| costs.get_cost(holder))
     }
 
@@ -187,7 +198,7 @@ impl Context {
     pub fn send_fenced(&mut self, connection: ConnectionId, epoch: Epoch, body: ServerBody) {
         if let Some(byte_count) = estimate_broadcast_bytes(&body).filter(|_| !self.archive.is_restored()) {
             let airtime = EXCHANGE_ACCESS_AIRTIME + self.get_link_cost(connection).get_airtime(byte_count);
-            self.presence.airtime.reserve_airtime(self.now, airtime);
+            self.link.scheduler.reserve_airtime(self.now, airtime);
         }
         self.emit_effect(Effect::Send { connection, message: ServerMessage::Fenced { epoch, body } });
     }
@@ -214,15 +225,21 @@ impl RosterContext for Context {
         let Session { peer, report, .. } = &self.sessions[&connection];
         let report = report.as_ref();
         if let Some(store_id) = report.and_then(|report| report.original_store_id) {
-            self.archive.transfer_fragments(self.now, &mut self.presence, Member { store_id, ..member }, member);
+            self.archive.transfer_fragments(
+                self.now,
+                &mut self.presence,
+                &mut self.link,
+                Member { store_id, ..member },
+                member,
+            );
         }
-        self.archive.on_online(self.now, &mut self.presence, member, peer.name.clone());
+        self.archive.on_online(self.now, &mut self.presence, &mut self.link, member, peer.name.clone());
         let is_in_background = report.is_some_and(|report| report.is_in_background);
         self.presence.set_background(self.presence.get_holder_id(member), is_in_background);
     }
 
     fn set_offline(&mut self, member: Member) {
-        self.archive.on_offline(self.now, &mut self.presence, member);
+        self.archive.on_offline(self.now, &mut self.presence, &mut self.link, member);
     }
 
     fn record_round_trip(&mut self, member: Member, round_trip: Duration) {

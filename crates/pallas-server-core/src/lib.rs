@@ -7,7 +7,6 @@
 //!    and commits the voters and ensembles that [`membership`] selects.
 //! 3. A higher epoch or a failed disk ends the leadership (rule S8).
 
-pub mod airtime;
 pub mod archive;
 mod bundle;
 mod config;
@@ -15,6 +14,7 @@ mod context;
 mod effect;
 pub mod erasure;
 mod leadership;
+pub mod link;
 pub mod local_copy;
 pub mod local_state;
 pub mod membership;

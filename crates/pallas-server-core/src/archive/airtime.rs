@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use pallas_wire::stripe::{FragmentLocation, HolderId, Stripe};
 
-use crate::membership::link_costs::LinkCosts;
-use crate::membership::presence::Presence;
+use super::context::Context;
+use crate::link::costs::LinkCosts;
 
 /// Packet headers, acknowledgements and retransmissions add this much to the airtime of fragments.
 pub(super) const TRANSPORT_OVERHEAD_FACTOR: f64 = 1.1;
@@ -28,9 +28,9 @@ pub(super) fn estimate_pull_airtime(
 }
 
 /// Returns the airtime of spreading `byte_count` bytes over the `holder_count` cheapest online devices.
-pub(super) fn estimate_placement_airtime(presence: &Presence, holder_count: usize, byte_count: u64) -> Duration {
-    let online = presence.iter().filter(|(_, device)| device.is_online());
-    let mut costs: Vec<_> = online.map(|(holder, _)| presence.link_costs.get_cost(holder)).collect();
+pub(super) fn estimate_placement_airtime(context: &Context, holder_count: usize, byte_count: u64) -> Duration {
+    let online = context.presence.iter().filter(|(_, device)| device.is_online());
+    let mut costs: Vec<_> = online.map(|(holder, _)| context.link.costs.get_cost(holder)).collect();
     costs.sort_unstable();
     costs.truncate(holder_count);
     costs.iter().map(|cost| cost.get_airtime(byte_count / costs.len() as u64)).sum()

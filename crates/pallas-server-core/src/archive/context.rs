@@ -19,7 +19,7 @@ use super::manifest::Manifest;
 use super::quarantine::Quarantine;
 use super::space::{Balances, SpaceLedger};
 use super::status::SpaceStatus;
-use crate::airtime::TurnRequest;
+use crate::link::{Grant, Link, Transfer};
 use crate::membership::presence::Presence;
 
 /// A set of which a spare needs `required_count` members.
@@ -88,6 +88,7 @@ pub(super) struct Context<'a> {
     pub config: &'a ArchiveConfig,
     pub now: Instant,
     pub presence: &'a mut Presence,
+    pub link: &'a mut Link,
     pub state: &'a mut SharedState,
 }
 
@@ -136,9 +137,9 @@ impl<'a> Context<'a> {
         self.state.deadline = Some(self.state.deadline.map_or(time, |deadline| deadline.min(time)));
     }
 
-    /// Returns the most bytes that a turn for `request` may carry. If none may start yet, it schedules a timer.
-    pub fn request_turn(&mut self, request: TurnRequest) -> Option<u64> {
-        self.presence.airtime.request_turn(self.now, request).map_err(|time| self.schedule_timer(time)).ok()
+    /// Returns the grant of `transfer`. If it may not start yet, it schedules a timer.
+    pub fn poll_grant(&mut self, transfer: Transfer) -> Option<Grant> {
+        self.link.poll_grant(self.now, transfer).map_err(|time| self.schedule_timer(time)).ok()
     }
 
     pub fn next_job(&self) -> JobId {

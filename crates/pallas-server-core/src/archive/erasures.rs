@@ -5,20 +5,33 @@ use pallas_wire::time::Instant;
 use pallas_wire::write::AdmittedWrite;
 
 use super::{Archive, Phase};
+use crate::link::Link;
 use crate::membership::presence::Presence;
 
 impl Archive {
     /// Records the position of the restored log's newest marker, or 0. The first survey waits for the outboxes to drain.
-    pub(crate) fn on_markers_restored(&mut self, now: Instant, presence: &mut Presence, position: WritePosition) {
-        self.handle_input(now, presence, |context, phase| match phase {
+    pub(crate) fn on_markers_restored(
+        &mut self,
+        now: Instant,
+        presence: &mut Presence,
+        link: &mut Link,
+        position: WritePosition,
+    ) {
+        self.handle_input(now, presence, link, |context, phase| match phase {
             Phase::Serving(maintenance) if position.0 > 0 => maintenance.on_markers_restored(context, position),
             _ => {}
         });
     }
 
     /// Records that a marker was created or updated. The newest one is at `position`.
-    pub(crate) fn on_markers_changed(&mut self, now: Instant, presence: &mut Presence, position: WritePosition) {
-        self.handle_input(now, presence, |context, phase| {
+    pub(crate) fn on_markers_changed(
+        &mut self,
+        now: Instant,
+        presence: &mut Presence,
+        link: &mut Link,
+        position: WritePosition,
+    ) {
+        self.handle_input(now, presence, link, |context, phase| {
             if let Phase::Serving(maintenance) = phase {
                 maintenance.on_markers_changed(context, position);
             }
@@ -34,8 +47,8 @@ impl Archive {
         })
     }
 
-    pub(crate) fn request_publication(&mut self, now: Instant, presence: &mut Presence) {
-        self.handle_input(now, presence, |_, phase| {
+    pub(crate) fn request_publication(&mut self, now: Instant, presence: &mut Presence, link: &mut Link) {
+        self.handle_input(now, presence, link, |_, phase| {
             if let Phase::Serving(maintenance) = phase {
                 maintenance.request_publication();
             }

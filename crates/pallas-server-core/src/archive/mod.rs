@@ -63,6 +63,7 @@ pub use self::salvage::Salvager;
 pub(crate) use self::space::{Balances, MAX_DEVICE_BYTES, SpaceLedger, SpaceUse};
 pub use self::status::{ArchiveStatus, RestoreStatus};
 use self::status::{HolderStatus, SpaceStatus};
+use crate::link::Link;
 use crate::membership::presence::Presence;
 
 /// After this many failures of local work in one restore, the server is unfit to serve (rule S8).
@@ -117,12 +118,19 @@ impl Archive {
     }
 
     /// Starts to restore `root`, the archive of the adopted value (rule S7). No device is online afterwards.
-    pub fn start_epoch(&mut self, now: Instant, presence: &mut Presence, epoch: Epoch, root: ArchiveRoot) {
-        self.stop_epoch(now, presence);
+    pub fn start_epoch(
+        &mut self,
+        now: Instant,
+        presence: &mut Presence,
+        link: &mut Link,
+        epoch: Epoch,
+        root: ArchiveRoot,
+    ) {
+        self.stop_epoch(now, presence, link);
         presence.start_observing(now);
         self.state.tail = UnsealedTail { saved: root.sealed, ..UnsealedTail::default() };
         (self.epoch, self.adopted_root) = (epoch, root);
-        self.start_restore(now, presence);
+        self.start_restore(now, presence, link);
     }
 
     /// The current epoch, or the last one.
@@ -131,9 +139,9 @@ impl Archive {
     }
 
     /// Abandons all work.
-    pub fn stop_epoch(&mut self, now: Instant, presence: &mut Presence) {
+    pub fn stop_epoch(&mut self, now: Instant, presence: &mut Presence, link: &mut Link) {
         if let Phase::Serving(maintenance) = std::mem::take(&mut self.phase) {
-            maintenance.stop(&mut Context { config: &self.config, now, presence, state: &mut self.state });
+            maintenance.stop(&mut Context { config: &self.config, now, presence, link, state: &mut self.state });
         }
         self.permitted_losses.clear();
         (self.restore_failure_count, self.salvager) = Default::default();
@@ -171,12 +179,12 @@ impl Archive {
     }
 
     /// Starts sealing and deletion. The epoch must have committed a value, and [`Self::is_restored`] must hold.
-    pub fn on_serving(&mut self, now: Instant, presence: &mut Presence) {
+    pub fn on_serving(&mut self, now: Instant, presence: &mut Presence, link: &mut Link) {
         if let Phase::Restoring(restore) = &self.phase {
             self.restored_bytes = Some(self.candidate_bytes + restore.puller.received_bytes());
         }
         let (epoch, root) = (self.epoch, self.adopted_root.clone());
-        self.handle_input(now, presence, |context, phase| {
+        self.handle_input(now, presence, link, |context, phase| {
             *phase = match std::mem::take(phase) {
                 Phase::Restoring(restore) if restore.is_complete() => {
                     Phase::Serving(Box::new(Maintenance::start(context, epoch, root, *restore)))
@@ -185,15 +193,22 @@ impl Archive {
             };
         });
         if !self.permitted_losses.is_empty() {
-            self.request_publication(now, presence);
+            self.request_publication(now, presence, link);
         }
     }
 
     /// Adds a device that has accepted this epoch's certificate.
-    pub fn on_online(&mut self, now: Instant, presence: &mut Presence, member: Member, name: Arc<str>) {
+    pub fn on_online(
+        &mut self,
+        now: Instant,
+        presence: &mut Presence,
+        link: &mut Link,
+        member: Member,
+        name: Arc<str>,
+    ) {
         self.state.is_readiness_outdated = true;
         self.salvager.iter_pullers().for_each(|puller| puller.on_online());
-        self.handle_input(now, presence, |context, phase| {
+        self.handle_input(now, presence, link, |context, phase| {
             context.presence.set_online(now, member, name);
             match phase {
                 Phase::Restoring(restore) => restore.puller.on_online(),
@@ -204,20 +219,27 @@ impl Archive {
     }
 
     /// Makes `member` the holder of the fragments of `original`, which it was before its store was damaged.
-    pub fn transfer_fragments(&mut self, now: Instant, presence: &mut Presence, original: Member, member: Member) {
+    pub fn transfer_fragments(
+        &mut self,
+        now: Instant,
+        presence: &mut Presence,
+        link: &mut Link,
+        original: Member,
+        member: Member,
+    ) {
         // The former process may not have timed out yet, or may be a clone.
         let previous = presence.get_device(original.into()).filter(|device| device.is_online());
         let previous = previous.map(|device| (device.member, device.name.clone()));
-        previous.iter().for_each(|(previous, _)| self.on_offline(now, presence, *previous));
+        previous.iter().for_each(|(previous, _)| self.on_offline(now, presence, link, *previous));
         presence.transfer_holder_id(original, member);
-        self.require_confirmation(now, presence, member);
-        previous.into_iter().for_each(|(previous, name)| self.on_online(now, presence, previous, name));
+        self.require_confirmation(now, presence, link, member);
+        previous.into_iter().for_each(|(previous, name)| self.on_online(now, presence, link, previous, name));
     }
 
     /// Counts no fragment of `member`, whose store has lost data, until an audit has shown which it still has.
-    pub fn require_confirmation(&mut self, now: Instant, presence: &mut Presence, member: Member) {
+    pub fn require_confirmation(&mut self, now: Instant, presence: &mut Presence, link: &mut Link, member: Member) {
         let holder = presence.get_holder_id(member);
-        self.handle_input(now, presence, |context, phase| match phase {
+        self.handle_input(now, presence, link, |context, phase| match phase {
             Phase::Serving(maintenance) => maintenance.require_confirmation(context, holder),
             _ => _ = context.state.confirmations.unaudited_holders.insert(holder),
         });
@@ -242,12 +264,12 @@ impl Archive {
     }
 
     /// Must be called whenever messages to or from `member` may have been lost, because none is sent twice.
-    pub fn on_offline(&mut self, now: Instant, presence: &mut Presence, member: Member) {
+    pub fn on_offline(&mut self, now: Instant, presence: &mut Presence, link: &mut Link, member: Member) {
         let holder = presence.get_holder_id(member);
         presence.set_offline(now, holder);
         self.state.is_readiness_outdated = true;
         self.salvager.iter_pullers().for_each(|puller| puller.on_offline(holder));
-        self.handle_input(now, presence, |_, phase| match phase {
+        self.handle_input(now, presence, link, |_, phase| match phase {
             Phase::Restoring(restore) => restore.puller.on_offline(holder),
             Phase::Serving(maintenance) => maintenance.on_offline(holder),
             Phase::Idle | Phase::RestoreFailed { .. } => {}
@@ -255,8 +277,8 @@ impl Archive {
     }
 
     /// Has `member` replaced in the voter set and the ensemble, because a write failed or its state regressed.
-    pub fn on_member_failed(&mut self, now: Instant, presence: &mut Presence, member: Member) {
-        self.handle_input(now, presence, |context, phase| {
+    pub fn on_member_failed(&mut self, now: Instant, presence: &mut Presence, link: &mut Link, member: Member) {
+        self.handle_input(now, presence, link, |context, phase| {
             context.presence.record_failure(now, context.presence.get_holder_id(member));
             if let Phase::Serving(maintenance) = phase {
                 maintenance.request_audit(context.presence.get_holder_id(member));
@@ -265,24 +287,37 @@ impl Archive {
     }
 
     /// Has `member` replaced everywhere and never selected again. Its fragments can still be pulled (rule I4).
-    pub fn on_member_revoked(&mut self, now: Instant, presence: &mut Presence, member: Member) {
-        self.handle_input(now, presence, |context, _| {
+    pub fn on_member_revoked(&mut self, now: Instant, presence: &mut Presence, link: &mut Link, member: Member) {
+        self.handle_input(now, presence, link, |context, _| {
             context.presence.record_revocation(context.presence.get_holder_id(member))
         });
     }
 
     /// Like [`Self::on_member_revoked`], for every absent device with one of `keys`.
-    pub fn on_keys_revoked(&mut self, now: Instant, presence: &mut Presence, keys: BTreeSet<PublicKey>) {
+    pub fn on_keys_revoked(
+        &mut self,
+        now: Instant,
+        presence: &mut Presence,
+        link: &mut Link,
+        keys: BTreeSet<PublicKey>,
+    ) {
         self.state.is_readiness_outdated = true;
-        self.handle_input(now, presence, |context, _| context.presence.set_revoked_keys(keys));
+        self.handle_input(now, presence, link, |context, _| context.presence.set_revoked_keys(keys));
     }
 
-    pub fn on_message(&mut self, now: Instant, presence: &mut Presence, member: Member, response: HolderResponse) {
+    pub fn on_message(
+        &mut self,
+        now: Instant,
+        presence: &mut Presence,
+        link: &mut Link,
+        member: Member,
+        response: HolderResponse,
+    ) {
         let holder = presence.get_holder_id(member);
         if let HolderResponse::Data { request_id, data } = &response {
             self.salvager
                 .iter_pullers()
-                .for_each(|puller| puller.on_data(now, &mut presence.airtime, holder, *request_id, data.as_ref()));
+                .for_each(|puller| puller.on_data(now, &mut link.scheduler, holder, *request_id, data.as_ref()));
         } else if let HolderResponse::Inventory { start, fragments, next, .. } = &response {
             self.salvager.iter_pullers().for_each(|puller| puller.on_inventory(now, holder, *start, fragments, *next));
             if self.state.quarantine.has_erasures {
@@ -290,7 +325,7 @@ impl Archive {
                     self.salvager.list_source_stripes(&self.state.quarantine.branches);
             }
         }
-        self.handle_input(now, presence, |context, phase| {
+        self.handle_input(now, presence, link, |context, phase| {
             response
                 .free_bytes()
                 .into_iter()
@@ -301,7 +336,7 @@ impl Archive {
                     context.presence.set_charging(holder, is_charging);
                 }
                 (Phase::Restoring(restore), HolderResponse::Data { request_id, data }) => {
-                    restore.puller.on_data(now, &mut context.presence.airtime, holder, request_id, data.as_ref());
+                    restore.puller.on_data(now, &mut context.link.scheduler, holder, request_id, data.as_ref());
                 }
                 (Phase::Restoring(restore), HolderResponse::Inventory { start, fragments, next, .. }) => {
                     restore.puller.on_inventory(now, holder, start, &fragments, next);
@@ -312,17 +347,17 @@ impl Archive {
         });
     }
 
-    pub fn on_event(&mut self, now: Instant, presence: &mut Presence, event: ArchiveEvent) {
+    pub fn on_event(&mut self, now: Instant, presence: &mut Presence, link: &mut Link, event: ArchiveEvent) {
         let event = match event {
             ArchiveEvent::Finished { job, result } if self.salvager.owns_job(job) => {
-                let context = &mut Context { config: &self.config, now, presence, state: &mut self.state };
+                let context = &mut Context { config: &self.config, now, presence, link, state: &mut self.state };
                 self.salvager.on_finished(context, job, result);
                 return self.salvager.run_due_work(context);
             }
             event => event,
         };
         let (branch, sealed_position) = (self.epoch.branch(), self.adopted_root.sealed.write);
-        self.handle_input(now, presence, |context, phase| match (&mut *phase, event) {
+        self.handle_input(now, presence, link, |context, phase| match (&mut *phase, event) {
             (Phase::Restoring(restore), ArchiveEvent::Finished { job, result }) if job == restore.job => {
                 // Once the restore is complete, only the optional presence statistics can still fail.
                 if let Err(error) = restore.on_finished(context, result)
@@ -356,8 +391,8 @@ impl Archive {
         });
     }
 
-    pub fn on_timer(&mut self, now: Instant, presence: &mut Presence) {
-        self.handle_input(now, presence, |_, _| {});
+    pub fn on_timer(&mut self, now: Instant, presence: &mut Presence, link: &mut Link) {
+        self.handle_input(now, presence, link, |_, _| {});
     }
 
     pub fn next_deadline(&self) -> Option<Instant> {
@@ -373,8 +408,15 @@ impl Archive {
     }
 
     /// Records that the record store has applied the saved log up to `point`, which added `raw_bytes`.
-    pub fn on_saved(&mut self, now: Instant, presence: &mut Presence, point: LogPoint, raw_bytes: u64) {
-        self.handle_input(now, presence, |context, _| context.state.tail.record_batch(now, point, raw_bytes));
+    pub fn on_saved(
+        &mut self,
+        now: Instant,
+        presence: &mut Presence,
+        link: &mut Link,
+        point: LogPoint,
+        raw_bytes: u64,
+    ) {
+        self.handle_input(now, presence, link, |context, _| context.state.tail.record_batch(now, point, raw_bytes));
     }
 
     pub fn saved_point(&self) -> LogPoint {
@@ -420,20 +462,20 @@ impl Archive {
         self.state.space
     }
 
-    pub fn request_seal(&mut self, now: Instant, presence: &mut Presence) {
-        self.handle_input(now, presence, |context, _| context.state.tail.is_seal_requested = true);
+    pub fn request_seal(&mut self, now: Instant, presence: &mut Presence, link: &mut Link) {
+        self.handle_input(now, presence, link, |context, _| context.state.tail.is_seal_requested = true);
     }
 
     /// Returns a root to commit. No other follows until [`Self::on_committed`] has been called.
-    pub fn take_proposal(&mut self, now: Instant, presence: &mut Presence) -> Option<ArchiveRoot> {
+    pub fn take_proposal(&mut self, now: Instant, presence: &mut Presence, link: &mut Link) -> Option<ArchiveRoot> {
         let Phase::Serving(maintenance) = &mut self.phase else { return None };
-        maintenance.take_proposal(&Context { config: &self.config, now, presence, state: &mut self.state })
+        maintenance.take_proposal(&Context { config: &self.config, now, presence, link, state: &mut self.state })
     }
 
     /// Records that the root from [`Self::take_proposal`] is committed.
-    pub fn on_committed(&mut self, now: Instant, presence: &mut Presence) {
+    pub fn on_committed(&mut self, now: Instant, presence: &mut Presence, link: &mut Link) {
         self.permitted_losses.clear();
-        self.handle_input(now, presence, |context, phase| {
+        self.handle_input(now, presence, link, |context, phase| {
             if let Phase::Serving(maintenance) = phase {
                 maintenance.on_committed(context);
             }
@@ -465,8 +507,8 @@ impl Archive {
     }
 
     /// Records that admission is held and every admitted write has been passed to [`Self::on_saved`].
-    pub fn on_tail_drained(&mut self, now: Instant, presence: &mut Presence) {
-        self.handle_input(now, presence, |_, phase| {
+    pub fn on_tail_drained(&mut self, now: Instant, presence: &mut Presence, link: &mut Link) {
+        self.handle_input(now, presence, link, |_, phase| {
             if let Phase::Serving(maintenance) = phase {
                 maintenance.on_tail_drained();
             }
@@ -511,7 +553,7 @@ impl Archive {
     }
 
     /// Returns one row for each known device.
-    pub fn list_holders(&self, presence: &Presence) -> Vec<HolderStatus> {
+    pub fn list_holders(&self, presence: &Presence, link: &Link) -> Vec<HolderStatus> {
         let rows = presence.iter().filter(|(_, device)| !device.is_replaced()).map(|(holder, device)| HolderStatus {
             name: device.name.to_string(),
             key: device.member.device_key.to_string(),
@@ -523,7 +565,7 @@ impl Archive {
             absence_bound: presence.estimate_real_absence(device).1,
             fragment_bytes: self.manifest().map_or(0, |manifest| manifest.get_listed_bytes(holder)),
             free_bytes: device.free_bytes,
-            link_bits_per_second: presence.link_costs.get_bit_rate(holder),
+            link_bits_per_second: link.costs.get_bit_rate(holder),
             release: None,
         });
         rows.collect()
@@ -534,19 +576,31 @@ impl Archive {
         matches!(&self.phase, Phase::Restoring(restore) if restore.has_statistics()) || self.is_restored()
     }
 
-    fn start_restore(&mut self, now: Instant, presence: &mut Presence) {
-        let context = &mut Context { config: &self.config, now, presence, state: &mut self.state };
+    fn start_restore(&mut self, now: Instant, presence: &mut Presence, link: &mut Link) {
+        let context = &mut Context { config: &self.config, now, presence, link, state: &mut self.state };
         let restore = Restore::start(context, self.adopted_root.manifest.clone(), RestorePurpose::Rebuild);
         self.phase = Phase::Restoring(Box::new(restore));
     }
 
     /// Applies one input at time `now`, then starts whatever has become possible and recomputes the deadline.
-    fn handle_input(&mut self, now: Instant, presence: &mut Presence, apply: impl FnOnce(&mut Context, &mut Phase)) {
+    fn handle_input(
+        &mut self,
+        now: Instant,
+        presence: &mut Presence,
+        link: &mut Link,
+        apply: impl FnOnce(&mut Context, &mut Phase),
+    ) {
         self.state.deadline = None;
         if !matches!(self.phase, Phase::Idle) {
             presence.advance_time(now);
         }
-        let context = &mut Context { config: &self.config, now, presence: &mut *presence, state: &mut self.state };
+        let context = &mut Context {
+            config: &self.config,
+            now,
+            presence: &mut *presence,
+            link: &mut *link,
+            state: &mut self.state,
+        };
         apply(context, &mut self.phase);
         self.salvager.run_due_work(context);
         match &mut self.phase {
@@ -560,7 +614,7 @@ impl Archive {
             Phase::RestoreFailed { retry_at } => {
                 if context.is_due(*retry_at) {
                     self.restore_failure_count += 1;
-                    self.start_restore(now, presence);
+                    self.start_restore(now, presence, link);
                 }
             }
             Phase::Serving(maintenance) => maintenance.run_due_work(context),

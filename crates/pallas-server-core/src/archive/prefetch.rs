@@ -20,6 +20,7 @@ use super::effect::{ArchiveEffect, JobId, Work, WorkError, WorkOutput, Workspace
 use super::local_manifest::StripeList;
 use super::restore::{Restore, RestorePurpose};
 use super::status::PrefetchStatus;
+use crate::link::Link;
 use crate::membership::presence::Presence;
 
 /// Above the id of every job of the archive, which shares the driver.
@@ -34,6 +35,7 @@ struct Pass {
 pub struct Prefetcher {
     /// Separate from the archive's, because a standby sees too few devices for presence statistics.
     presence: Presence,
+    link: Link,
     config: ArchiveConfig,
     state: SharedState,
     pass: Option<Pass>,
@@ -58,6 +60,7 @@ impl Prefetcher {
     pub fn new(config: ArchiveConfig, seed: u64) -> Self {
         Self {
             presence: Presence::new(config.presence_slot),
+            link: Link::default(),
             config,
             state: SharedState::new(seed, FIRST_JOB),
             pass: None,
@@ -115,12 +118,12 @@ impl Prefetcher {
 
     pub fn record_link_cost(&mut self, now: Instant, holder: HolderId, sample: CostSample) {
         if self.is_active() {
-            self.presence.record_link_cost(now, holder, sample);
+            self.link.record_cost(now, holder, sample);
         }
     }
 
     pub fn record_round_trip(&mut self, holder: HolderId, round_trip: Duration) {
-        self.presence.airtime.record_round_trip(holder, round_trip);
+        self.link.scheduler.record_round_trip(holder, round_trip);
     }
 
     pub fn on_data(&mut self, now: Instant, member: Member, request_id: u64, data: Option<&Bytes>) {
@@ -128,12 +131,18 @@ impl Prefetcher {
             let pulled_bytes = if self.is_standby { &mut self.standby_bytes } else { &mut self.candidate_bytes };
             *pulled_bytes += data.map_or(0, |data| data.len() as u64);
             let holder = self.presence.get_holder_id(member);
-            pass.restore.puller.on_data(now, &mut self.presence.airtime, holder, request_id, data);
+            pass.restore.puller.on_data(now, &mut self.link.scheduler, holder, request_id, data);
         }
     }
 
     pub fn on_finished(&mut self, now: Instant, job: JobId, result: Result<WorkOutput, WorkError>) {
-        let context = &mut Context { config: &self.config, now, presence: &mut self.presence, state: &mut self.state };
+        let context = &mut Context {
+            config: &self.config,
+            now,
+            presence: &mut self.presence,
+            link: &mut self.link,
+            state: &mut self.state,
+        };
         if let Some(pass) = self.pass.as_mut().filter(|pass| pass.restore.job == job)
             && let Err(error) = pass.restore.on_finished(context, result)
         {
@@ -165,7 +174,13 @@ impl Prefetcher {
 
     /// Continues the current pass, or starts one for `newest_root`.
     pub fn continue_pass(&mut self, now: Instant, newest_root: &ArchiveRoot) {
-        let context = &mut Context { config: &self.config, now, presence: &mut self.presence, state: &mut self.state };
+        let context = &mut Context {
+            config: &self.config,
+            now,
+            presence: &mut self.presence,
+            link: &mut self.link,
+            state: &mut self.state,
+        };
         context.state.deadline = None;
         let is_outdated = |root: &ArchiveRoot| get_manifest_hash(root) != get_manifest_hash(newest_root);
         // The devices delete the stripes that only an outdated root lists.

@@ -15,6 +15,7 @@ use super::coverage::{Shortfall, name_needed_devices};
 use super::manifest::Manifest;
 use super::space::{Balances, advise_storage};
 use super::status::{Advice, Coverage, EmptiestHour, NeededSleepers, ReadinessReport, SpaceStatus, Verdict};
+use crate::link::costs::LinkCosts;
 use crate::membership::presence::{DeviceRecord, Presence};
 
 /// With this many stable devices, they alone can rebuild the site after several of them fail.
@@ -96,7 +97,7 @@ pub(super) fn evaluate_readiness(
     advice.extend(context.state.is_salvaging.then_some(Advice::AwaitSalvage));
     advice.extend(list_storage_advice(&balances, context.state.space));
     let expected_rebuild_seconds =
-        estimate_rebuild_time(presence, manifest, present).as_secs() + sleeper_wait_seconds.unwrap_or(0);
+        estimate_rebuild_time(&context.link.costs, manifest, present).as_secs() + sleeper_wait_seconds.unwrap_or(0);
     ReadinessReport {
         verdict: match (now.margin, advice.is_empty()) {
             (..0, _) => Verdict::Blocked,
@@ -172,8 +173,7 @@ fn list_storage_advice(balances: &Balances, space: Option<SpaceStatus>) -> Vec<A
 }
 
 /// Uses the measured link cost of each device in `present`.
-fn estimate_rebuild_time(presence: &Presence, manifest: &Manifest, present: &FxHashSet<HolderId>) -> Duration {
-    let costs = &presence.link_costs;
+fn estimate_rebuild_time(costs: &LinkCosts, manifest: &Manifest, present: &FxHashSet<HolderId>) -> Duration {
     let pulls = manifest
         .iter_required_stripes()
         .map(|stripe| estimate_pull_airtime(costs, stripe, |holder| present.contains(&holder)));

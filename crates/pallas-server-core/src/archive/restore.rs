@@ -22,7 +22,7 @@ use super::manifest::Manifest;
 use super::progress::ProgressMeter;
 use super::pull::Puller;
 use super::status::RestoreStatus;
-use crate::airtime::Urgency;
+use crate::link::Class;
 use crate::membership::presence::Presence;
 
 const MAX_NAMED_STRIPES: usize = 8;
@@ -97,9 +97,9 @@ impl Restore {
             _ => Workspace::Live,
         };
         let job = context.allocate_job();
-        let urgency = if purpose == RestorePurpose::Rebuild { Urgency::Foreground } else { Urgency::Background };
+        let class = if purpose == RestorePurpose::Rebuild { Class::Interactive } else { Class::Maintenance };
         context.start_work(job, workspace, Work::ListStripes);
-        let mut puller = Puller::new(context.now, job, workspace, urgency);
+        let mut puller = Puller::new(context.now, job, workspace, class);
         puller.may_search = !matches!(purpose, RestorePurpose::Prefetch { .. });
         Self {
             job,

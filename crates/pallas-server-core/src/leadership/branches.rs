@@ -136,7 +136,7 @@ impl Leadership {
         let mut finished = Vec::from_iter(context.archive.salvager().iter_finished());
         finished.retain(|(version, _)| {
             let end_position = self.salvage_end_positions.entry(*version).or_insert_with(|| {
-                context.archive.request_seal(context.now, &mut context.presence);
+                context.archive.request_seal(context.now, &mut context.presence, &mut context.link);
                 saved_position
             });
             *end_position <= sealed_position

@@ -29,7 +29,7 @@ impl LinkAdvisor {
 
     /// Fast devices get a dial window in which all of them can connect, and slow devices one for the whole site.
     pub fn send_changed_advice(&mut self, context: &mut Context, roster: &Roster) {
-        let costs = &context.presence.link_costs;
+        let costs = &context.link.costs;
         let online = context.presence.iter().filter(|(_, device)| device.is_online());
         let dial_windows = [false, true].map(|includes_slow| {
             let included = online.clone().filter(|&(holder, _)| includes_slow || !costs.is_slow(holder));

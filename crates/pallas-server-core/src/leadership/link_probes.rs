@@ -11,8 +11,8 @@ use pallas_wire::ids::Member;
 use pallas_wire::message::ServerBody;
 use pallas_wire::time::Instant;
 
-use crate::airtime::{TurnId, Urgency};
 use crate::context::Context;
+use crate::link::{Class, Flow, Transfer, TurnId};
 use crate::membership::roster::Roster;
 
 /// The age at which the estimate of an ensemble member, a device with client requests, and any other is renewed.
@@ -70,7 +70,7 @@ impl LinkProber {
 
     pub fn finish_probe(&mut self, context: &mut Context, member: Member) {
         let Some((turn, _)) = self.outstanding.remove(&member) else { return };
-        context.presence.airtime.finish_turn(context.now, turn);
+        context.link.scheduler.finish_turn(context.now, turn);
         self.consecutive_fast_count = if context.is_slow(member) { 0 } else { self.consecutive_fast_count + 1 };
     }
 
@@ -81,7 +81,7 @@ impl LinkProber {
 
     /// While the server restores, the pull measures the devices that it uses, so only the others are due.
     pub fn select_due_devices(&mut self, context: &Context, ensemble: &[Member], is_serving: bool) {
-        let (now, costs) = (context.now, &context.presence.link_costs);
+        let (now, costs) = (context.now, &context.link.costs);
         self.share = match costs.slow_pull_time {
             _ if is_serving => SERVING_SHARE,
             Some(time) if now - time < SLOW_PULL_LIFETIME => SLOW_RESTORING_SHARE,
@@ -128,22 +128,21 @@ impl LinkProber {
     }
 
     pub fn send_due_probe(&mut self, context: &mut Context, roster: &Roster) {
-        let (now, presence) = (context.now, &mut context.presence);
+        let (now, link) = (context.now, &mut context.link);
         let is_due = self.next_deadline().is_some_and(|deadline| deadline <= now);
         let Some(&(member, _)) = self.due_devices.last().filter(|_| is_due) else { return };
-        let holder = presence.get_holder_id(member);
+        let holder = context.presence.get_holder_id(member);
         // A pull leaves no time for background turns.
-        let urgency = if self.share < SERVING_SHARE { Urgency::Critical } else { Urgency::Background };
-        let request = presence.create_turn_request(holder, urgency);
-        if let Err(retry_time) = presence.airtime.request_turn(now, request) {
-            self.turn_retry_time = retry_time;
-            return;
-        }
-        let costs = &presence.link_costs;
+        let class = if self.share < SERVING_SHARE { Class::Succession } else { Class::Maintenance };
+        let grant = match link.poll_grant(now, Transfer::new(Flow::Probe, class, holder)) {
+            Ok(grant) => grant,
+            Err(retry_time) => return self.turn_retry_time = retry_time,
+        };
+        let costs = &link.costs;
         let is_probably_fast = self.consecutive_fast_count >= FAST_COUNT_FOR_LONG_PROBES && !costs.is_slow(holder);
         let length = if is_probably_fast { u64::MAX } else { costs.get_message_limit(holder) }.min(LONG_SAMPLE_BYTES);
         self.last_probe = (now, costs.estimate_airtime(holder, length) + ACCESS_AIRTIME);
-        self.outstanding.insert(member, (presence.airtime.start_turn(now, request, length), now));
+        self.outstanding.insert(member, (link.start_turn(now, grant, length), now));
         self.due_devices.pop();
         let state = self.devices.entry(member).or_default();
         let retry_interval = RETRY_INTERVAL * 2_u32.saturating_pow(state.attempt_count.saturating_sub(1));

@@ -49,8 +49,8 @@ impl Leadership {
             self.proposer.forget_member(&member);
             // A clone on an older connection is no arrival, so nothing else would ask its member again.
             self.proposer.send_value(context, &self.roster, member);
-            context.archive.on_member_failed(context.now, &mut context.presence, member);
-            context.archive.require_confirmation(context.now, &mut context.presence, member);
+            context.archive.on_member_failed(context.now, &mut context.presence, &mut context.link, member);
+            context.archive.require_confirmation(context.now, &mut context.presence, &mut context.link, member);
         }
         self.authorize_device(context, connection, member);
         context.presence.replace_earlier_stores(member);
@@ -100,8 +100,8 @@ impl Leadership {
     /// Replaces `member` if the site has another device, and keeps trying it in case it has none.
     pub(super) fn on_storage_full(&mut self, context: &mut Context, member: Member) {
         self.retry_times.entry(member).or_insert_with(|| {
-            context.archive.on_member_failed(context.now, &mut context.presence, member);
-            context.archive.request_seal(context.now, &mut context.presence);
+            context.archive.on_member_failed(context.now, &mut context.presence, &mut context.link, member);
+            context.archive.request_seal(context.now, &mut context.presence, &mut context.link);
             context.now + STORAGE_RETRY_INTERVAL
         });
     }
@@ -171,7 +171,7 @@ impl Leadership {
             let is_deferred = due_count > GENESIS_VOTER_COUNT && !self.is_restored();
             let airtime = HEARTBEAT_AIRTIME * due_count as u32;
             self.heartbeat_time = Some(if is_deferred {
-                context.presence.airtime.reserve_airtime(context.now, airtime)
+                context.link.scheduler.reserve_airtime(context.now, airtime)
             } else {
                 context.now
             });

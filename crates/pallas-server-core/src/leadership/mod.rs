@@ -111,7 +111,13 @@ impl Leadership {
         if adopted_value.membership.voter_sets.len() > 1 {
             RareState::JointValueAdopted.record();
         }
-        context.archive.start_epoch(context.now, &mut context.presence, epoch, adopted_value.archive.clone());
+        context.archive.start_epoch(
+            context.now,
+            &mut context.presence,
+            &mut context.link,
+            epoch,
+            adopted_value.archive.clone(),
+        );
         let ordered_losses = certificate.order.as_ref().map(|order| &order.request.lost_stripes.hashes);
         if let Some(hashes) = ordered_losses.or(adopted_value.find_unpublished_losses()) {
             context.archive.permit_losses(hashes.clone());
@@ -155,7 +161,7 @@ impl Leadership {
     pub fn end(mut self, context: &mut Context) {
         tracing::info!(epoch = u64::from(self.epoch()), "gave up the epoch");
         self.set_site_state(context, SiteState::NoQuorum);
-        context.archive.stop_epoch(context.now, &mut context.presence);
+        context.archive.stop_epoch(context.now, &mut context.presence, &mut context.link);
     }
 
     pub fn epoch(&self) -> Epoch {
@@ -266,10 +272,10 @@ impl Leadership {
                 self.roster.finish_session_probe(context, connection, member)
             }
             DeviceBody::Holder(response) => {
-                context.archive.on_message(context.now, &mut context.presence, member, response)
+                context.archive.on_message(context.now, &mut context.presence, &mut context.link, member, response)
             }
             DeviceBody::Client(request) => {
-                context.presence.airtime.request_rate.record_request(context.now);
+                context.link.scheduler.request_rate.record_request(context.now);
                 self.link_prober.record_client_request(member);
                 self.handle_client_request(context, connection, request);
             }

@@ -212,7 +212,8 @@ impl Leadership {
             });
         } else if self.has_branch_changes(context) {
             self.propose_branches(context);
-        } else if let Some(root) = context.archive.take_proposal(context.now, &mut context.presence) {
+        } else if let Some(root) = context.archive.take_proposal(context.now, &mut context.presence, &mut context.link)
+        {
             self.proposer.propose(context, &self.roster, Change::Archive, |value| value.set_archive(root));
         } else if self.is_restored() && std::mem::take(&mut self.reconfiguration.is_name_check_due) {
             self.propose_changed_names(context);
@@ -253,7 +254,7 @@ impl Leadership {
         let Some(replicator) = self.replicator.as_mut().filter(|_| can_commit_now) else { return };
         let mut extents = self.proposer.value().extents.iter();
         if extents.any(|extent| is_seal_urgent(&extent.ensemble, |member| self.roster.is_online(member))) {
-            context.archive.request_seal(context.now, &mut context.presence);
+            context.archive.request_seal(context.now, &mut context.presence, &mut context.link);
         }
         replicator.suspend();
         let end = replicator.saved();
@@ -290,7 +291,7 @@ impl Leadership {
             Change::Version | Change::Branches => {}
             Change::RestorePoint => self.on_restore_point_committed(context),
             Change::Archive => {
-                context.archive.on_committed(context.now, &mut context.presence);
+                context.archive.on_committed(context.now, &mut context.presence, &mut context.link);
                 self.release_sealed_batches(context);
             }
             Change::Ensemble => {
@@ -384,7 +385,7 @@ impl Leadership {
             _ => false,
         });
         let keys = revocations.keys().chain(invited_keys).collect();
-        context.archive.on_keys_revoked(context.now, &mut context.presence, keys);
+        context.archive.on_keys_revoked(context.now, &mut context.presence, &mut context.link, keys);
     }
 
     pub(super) fn authorize_devices(&mut self, context: &mut Context) {
@@ -432,7 +433,7 @@ impl Leadership {
             return;
         }
         if self.is_revoked(context, connection) {
-            context.archive.on_member_revoked(context.now, &mut context.presence, member);
+            context.archive.on_member_revoked(context.now, &mut context.presence, &mut context.link, member);
         } else if let Some(session) = context.sessions.get(&connection) {
             context.presence.clear_revocation(member);
             context.presence.record_credential(member, &session.peer);

@@ -238,16 +238,21 @@ impl Leadership {
         {
             context.archive.mark_absent_holders_lost(&mut context.presence);
         }
-        context.archive.on_serving(context.now, &mut context.presence);
+        context.archive.on_serving(context.now, &mut context.presence, &mut context.link);
         context.archive.record_restored_tail(context.now, self.value(), &tail.batches);
         let mut service = Service::new(context, &self.roster, self.value(), &tail, last_writes, erasures);
         self.notices.set_erased_position(service.get_erased_position());
-        context.archive.on_markers_restored(context.now, &mut context.presence, service.get_erased_position());
+        context.archive.on_markers_restored(
+            context.now,
+            &mut context.presence,
+            &mut context.link,
+            service.get_erased_position(),
+        );
         if !tail.batches.is_empty() {
             service.record_sealable(context, tail.restore_point, raw_bytes);
         }
         if tail.needs_seal {
-            context.archive.request_seal(context.now, &mut context.presence);
+            context.archive.request_seal(context.now, &mut context.presence, &mut context.link);
         }
         if let Some(replicator) = &mut self.replicator {
             service.update_space(context, &self.roster, replicator);

@@ -11,6 +11,7 @@ use rand::seq::SliceRandom;
 
 use super::ensemble_rank::{EnsembleRank, EnsembleRanking};
 use super::presence::{DeviceRecord, Presence};
+use crate::link::costs::LinkCosts;
 
 /// With this many stable devices online, a set consists of stable devices, padded to [`PADDED_SIZE`].
 const MIN_STABLE_COUNT: usize = 5;
@@ -47,6 +48,7 @@ struct SetRules<'a> {
 /// One decision about a set.
 pub struct SetSelector<'a> {
     pub presence: &'a mut Presence,
+    pub costs: &'a LinkCosts,
     pub now: Instant,
     /// False while a rebuilding server lacks the site's statistics. It then only replaces absent members.
     pub has_statistics: bool,
@@ -216,7 +218,7 @@ impl SetSelector<'_> {
         let required_bytes = self.get_required_tail_bytes();
         let candidates = eligible.map(|(holder, device)| {
             let (is_member, is_charging) = (current.contains(&device.member), device.session.is_charging);
-            let is_fast = !self.presence.link_costs.is_slow(holder);
+            let is_fast = !self.costs.is_slow(holder);
             let is_stable = self.presence.is_stable(device) && (is_fast || rules.ranking.is_none());
             let rank = rules.ranking.map(|ranking| ranking.get_rank(device.member, is_member, is_charging, is_stable));
             let tail_bytes = device.session.tail_free_bytes.filter(|_| rules.ranking.is_some()).unwrap_or(u64::MAX);
@@ -227,7 +229,7 @@ impl SetSelector<'_> {
                 tail_space_class: tail_bytes.clamp(1, AMPLE_TAIL_BYTES).ilog2(),
                 is_stable,
                 is_fast,
-                is_known: is_member || !self.presence.link_costs.needs_long_sample(holder),
+                is_known: is_member || !self.costs.needs_long_sample(holder),
                 ensemble_rank: rank.unwrap_or_default(),
                 is_member,
                 is_charging,

@@ -46,7 +46,7 @@ impl Server {
 
     /// Commits and stores a new value, although nothing has changed.
     pub fn request_commit(&mut self, now: Instant) {
-        self.context.archive.request_publication(now, &mut self.context.presence);
+        self.context.archive.request_publication(now, &mut self.context.presence, &mut self.context.link);
     }
 
     /// Returns, by the name of each connected device, whether its next write is made with knowledge of the marker at

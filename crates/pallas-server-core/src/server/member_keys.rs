@@ -25,7 +25,7 @@ impl Server {
                 continue;
             }
             if leadership.value().extents.iter().any(|extent| extent.ensemble.members.contains(&member)) {
-                context.archive.request_seal(context.now, &mut context.presence);
+                context.archive.request_seal(context.now, &mut context.presence, &mut context.link);
             } else if let Some(session) = context.sessions.get_mut(&connection)
                 && !std::mem::replace(&mut session.is_key_release_requested, true)
             {

@@ -106,7 +106,7 @@ impl Server {
             self.separate_shared_keys();
         }
         if self.context.archive.next_deadline().is_some_and(|deadline| deadline <= now) {
-            self.context.archive.on_timer(now, &mut self.context.presence);
+            self.context.archive.on_timer(now, &mut self.context.presence, &mut self.context.link);
         }
         self.check_succession();
         self.check_adopted_value();
@@ -124,25 +124,25 @@ impl Server {
     /// Records what the transport measured of a message on `connection`, before the driver passes that message.
     pub fn record_link_cost(&mut self, now: Instant, connection: ConnectionId, sample: CostSample) {
         if let Some(holder) = self.context.find_holder(connection) {
-            self.context.presence.record_link_cost(now, holder, sample);
+            self.context.link.record_cost(now, holder, sample);
             self.standby.prefetcher.record_link_cost(now, holder, sample);
         }
     }
 
     /// Records how many devices wait for the grant of a handshake.
     pub fn record_waiting_handshakes(&mut self, device_count: usize) {
-        self.context.presence.airtime.waiting_handshake_count = device_count;
+        self.context.link.scheduler.waiting_handshake_count = device_count;
     }
 
     /// Records how long the packets of all connections wait for the link.
     pub fn record_queue_delay(&mut self, now: Instant, delay: Duration) {
-        self.context.presence.airtime.record_queue_delay(now, delay);
+        self.context.link.scheduler.record_queue_delay(now, delay);
     }
 
     /// Records the shortest round trip that the transport has seen on `connection`.
     pub fn record_round_trip(&mut self, connection: ConnectionId, round_trip: Duration) {
         if let Some(holder) = self.context.find_holder(connection) {
-            self.context.presence.airtime.record_round_trip(holder, round_trip);
+            self.context.link.scheduler.record_round_trip(holder, round_trip);
             self.standby.prefetcher.record_round_trip(holder, round_trip);
         }
     }
@@ -176,7 +176,7 @@ impl Server {
     fn dispatch_event(&mut self, event: Event) {
         match event {
             Event::Connected { connection, peer } => {
-                self.context.presence.airtime.reserve_handshake(self.context.now, self.context.sessions.len());
+                self.context.link.scheduler.reserve_handshake(self.context.now, self.context.sessions.len());
                 self.context.sessions.insert(connection, Session::new(peer));
                 self.discovery.send_probe(&mut self.context, connection);
             }
@@ -207,7 +207,12 @@ impl Server {
             Event::Archive(ArchiveEvent::StripeNeeded(hash)) if self.leadership.is_none() => {
                 self.standby.prefetcher.invalidate_stripe(hash);
             }
-            Event::Archive(event) => self.context.archive.on_event(self.context.now, &mut self.context.presence, event),
+            Event::Archive(event) => self.context.archive.on_event(
+                self.context.now,
+                &mut self.context.presence,
+                &mut self.context.link,
+                event,
+            ),
             Event::DiskFailed(error) => self.record_fault(ServerFault::Disk(error)),
         }
     }
@@ -252,7 +257,7 @@ impl Server {
         let Some(member) = session.and_then(|session| self.discovery.get_member(session)) else { return };
         if let Some(cost) = slow_cost {
             let holder = self.context.presence.get_holder_id(member);
-            self.context.presence.link_costs.record_hint(self.context.now, holder, cost);
+            self.context.link.costs.record_hint(self.context.now, holder, cost);
         }
         self.standby.on_report(&self.context, connection, member);
         if round == self.discovery.round {

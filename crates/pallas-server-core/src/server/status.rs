@@ -46,7 +46,7 @@ impl Server {
         let credential_keys = BTreeMap::from_iter(
             devices.map(|device| (device.member.device_key.to_string(), device.get_credential_key())),
         );
-        let holders = self.context.archive.list_holders(presence).into_iter();
+        let holders = self.context.archive.list_holders(presence, &self.context.link).into_iter();
         let holders = holders.map(|holder| match peers.get(&holder.key) {
             Some(peer) => HolderStatus { key: peer.key.to_string(), release: Some(peer.release.to_string()), ..holder },
             None => HolderStatus { key: credential_keys[&holder.key].to_string(), ..holder },

@@ -76,8 +76,8 @@ impl Server {
         if let Some(member) = session.member() {
             // The record has the name and credential of the last arrival.
             context.presence.record_credential(member, &context.sessions[&original].peer);
-            context.archive.on_member_failed(context.now, &mut context.presence, member);
-            context.archive.require_confirmation(context.now, &mut context.presence, member);
+            context.archive.on_member_failed(context.now, &mut context.presence, &mut context.link, member);
+            context.archive.require_confirmation(context.now, &mut context.presence, &mut context.link, member);
         }
         context.send_fenced(
             connection,

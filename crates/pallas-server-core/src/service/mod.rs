@@ -134,7 +134,7 @@ impl Service {
     ) -> Self {
         let mut budget = SpaceBudget::default();
         tail.batches.iter().for_each(|batch| budget.record_batch(batch));
-        let base_cost = context.presence.link_costs.base_cost();
+        let base_cost = context.link.costs.base_cost();
         let costs = context.sessions.keys().map(|&connection| context.get_link_cost(connection).max(base_cost));
         let device_weight = costs.map(|cost| cost.get_ratio(base_cost).powf(STARTUP_COST_EXPONENT)).sum();
         let startup_duration = MAX_STARTUP_DURATION.min(STARTUP_AIRTIME_PER_DEVICE.mul_f64(device_weight));
@@ -194,7 +194,7 @@ impl Service {
             && let Some(reply) = self.congestion.update_pace(
                 connection,
                 context.get_link_cost(connection),
-                context.presence.link_costs.base_cost(),
+                context.link.costs.base_cost(),
             )
         {
             roster.send_reply(context, connection, reply);
@@ -381,7 +381,7 @@ impl Service {
             && !self.admission.has_chunks()
             && !self.abandoned_chunks.contains(&replicator.saved().batch);
         if is_drained && context.archive.is_holding_admission() {
-            context.archive.on_tail_drained(context.now, &mut context.presence);
+            context.archive.on_tail_drained(context.now, &mut context.presence, &mut context.link);
         }
     }
 
@@ -489,7 +489,12 @@ impl Service {
         self.last_progress_at = context.now;
         self.salvage.record_receipts(context, &receipts);
         if self.admission.erasures.record_receipts(&receipts) {
-            context.archive.on_markers_changed(context.now, &mut context.presence, self.get_erased_position());
+            context.archive.on_markers_changed(
+                context.now,
+                &mut context.presence,
+                &mut context.link,
+                self.get_erased_position(),
+            );
         }
         self.admission.annotate_failed_edits(&receipts);
         for (connection, receipts) in self.admission.route_receipts(receipts) {
@@ -508,7 +513,7 @@ impl Service {
         let raw_bytes = raw_bytes + std::mem::take(&mut self.unreported_bytes);
         self.unsealed.push_back((end.write, raw_bytes));
         self.unsealed_bytes += raw_bytes;
-        context.archive.on_saved(context.now, &mut context.presence, end, raw_bytes);
+        context.archive.on_saved(context.now, &mut context.presence, &mut context.link, end, raw_bytes);
     }
 
     pub fn on_sealed(&mut self, sealed: LogPoint) {

@@ -134,7 +134,7 @@ impl SpaceBudget {
             return;
         }
         if needs_seal {
-            context.archive.request_seal(context.now, &mut context.presence);
+            context.archive.request_seal(context.now, &mut context.presence, &mut context.link);
         }
         if lacks_tail_space && status.shortage == Some(Shortage::Records) {
             replicator.allow_recovery_reserve(context, roster);

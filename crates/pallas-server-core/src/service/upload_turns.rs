@@ -11,8 +11,8 @@ use pallas_wire::status::BacklogStatus;
 use pallas_wire::time::Instant;
 use pallas_wire::write::{Receipt, Write};
 
-use crate::airtime::{TurnId, Urgency};
 use crate::context::Context;
+use crate::link::{Class, Flow, Transfer, TurnId};
 
 /// Below this queue the link is idle, and a turn waits only for the one before it.
 const IDLE_QUEUE_DELAY: Duration = Duration::from_millis(10);
@@ -129,7 +129,7 @@ impl UploadTurns {
     /// Queues `upload`, unless `connection` already waits with one of its kind.
     pub fn push_upload(&mut self, context: &Context, connection: ConnectionId, upload: Upload) {
         let airtime = context.get_link_cost(connection).get_airtime(self.estimate_bytes(&upload));
-        let is_slow = context.find_holder(connection).is_some_and(|holder| context.presence.link_costs.is_slow(holder));
+        let is_slow = context.find_holder(connection).is_some_and(|holder| context.link.costs.is_slow(holder));
         let weight = (upload.count_known_writes() as f64 / LONG_BACKLOG_WRITE_COUNT).powi(2).clamp(1.0, MAX_WEIGHT);
         let duration = (airtime.min(MAX_BACKLOG_AIRTIME) + TURN_OVERHEAD).div_f64(if is_slow { 1.0 } else { weight });
         let finish_time = self.virtual_time + duration;
@@ -164,7 +164,7 @@ impl UploadTurns {
         let due_time = if is_idle { now } else { self.next_turn_time + congestion_delay };
         self.next_deadline = Some(due_time).filter(|&time| time > now && self.has_waiting_uploads());
         // Devices take unequal times to prepare their uploads, which must not all reach the link at once.
-        let on_time = self.running.values().filter(|turn| context.presence.airtime.get_deadline(turn.id) > now);
+        let on_time = self.running.values().filter(|turn| context.link.scheduler.get_deadline(turn.id) > now);
         if due_time > now
             || on_time.map(|turn| turn.airtime).sum::<Duration>().mul_f64(turn_period) >= MAX_PLANNED_DURATION
         {
@@ -173,24 +173,22 @@ impl UploadTurns {
         let next = self.order.iter().find(|(_, id)| is_ready(id.0, &self.waiting[id].1));
         self.was_blocked |= next.is_none();
         let &(finish_time, id @ (connection, kind)) = next?;
-        let request = context.presence.create_turn_request(context.find_holder(connection)?, Urgency::Foreground);
-        let grant = context.presence.airtime.request_turn(now, request);
+        let holder = context.find_holder(connection)?;
+        let grant = context.link.poll_grant(now, Transfer::new(Flow::Upload, Class::Backlog, holder));
         self.next_deadline = grant.err();
-        let (max_bytes, (_, upload)) = (grant.ok()?, self.waiting.remove(&id)?);
+        let (grant, (_, upload)) = (grant.ok()?, self.waiting.remove(&id)?);
         self.order.remove(&(finish_time, id));
 
-        let costs = &context.presence.link_costs;
+        let (costs, max_bytes) = (&context.link.costs, grant.max_bytes);
         let max_bytes = match kind {
             // A long burst of a slow station would starve the access point for seconds.
-            UploadKind::Backlog if costs.has_slow_devices() => max_bytes.min(costs.get_message_limit(request.holder)),
-            UploadKind::Backlog => {
-                max_bytes.min(request.cost.get_byte_count(MAX_BACKLOG_AIRTIME).max(LONG_SAMPLE_BYTES))
-            }
+            UploadKind::Backlog if costs.has_slow_devices() => max_bytes.min(costs.get_message_limit(holder)),
+            UploadKind::Backlog => max_bytes.min(grant.cost.get_byte_count(MAX_BACKLOG_AIRTIME).max(LONG_SAMPLE_BYTES)),
             UploadKind::LargeWrite => MAX_LARGE_WRITE_TURNS * max_bytes,
         };
         let byte_count = self.estimate_bytes(&upload).min(max_bytes);
-        let airtime = request.cost.get_airtime(byte_count) + TURN_OVERHEAD;
-        let turn = context.presence.airtime.start_turn(now, request, byte_count);
+        let airtime = grant.cost.get_airtime(byte_count) + TURN_OVERHEAD;
+        let turn = context.link.start_turn(now, grant, byte_count);
         self.running.insert(id, RunningTurn { id: turn, airtime, known_write_count: upload.count_known_writes() });
         self.virtual_time = self.virtual_time.max(finish_time);
         self.next_turn_time = now + airtime.min(2 * MAX_BACKLOG_AIRTIME).mul_f64(turn_period);
@@ -200,13 +198,13 @@ impl UploadTurns {
 
     pub fn finish_turn(&mut self, context: &mut Context, connection: ConnectionId, kind: UploadKind) {
         if let Some(turn) = self.running.remove(&(connection, kind)) {
-            context.presence.airtime.finish_turn(context.now, turn.id);
+            context.link.scheduler.finish_turn(context.now, turn.id);
         }
     }
 
     /// Their uploads are still accepted when they arrive.
     pub fn cancel_late_turns(&mut self, context: &mut Context) {
-        let (now, scheduler) = (context.now, &mut context.presence.airtime);
+        let (now, scheduler) = (context.now, &mut context.link.scheduler);
         self.running.retain(|_, turn| {
             let is_late = now > scheduler.get_deadline(turn.id) + MAX_PREPARATION_DELAY;
             if is_late {

@@ -17,8 +17,8 @@ use pallas_wire::simulation::RareState;
 use pallas_wire::time::Instant;
 
 use super::batch::EncryptedBatch;
-use crate::airtime::{TurnId, Urgency};
 use crate::context::Context;
+use crate::link::{Class, Flow, Transfer, TurnId};
 use crate::membership::roster::Roster;
 
 /// Assumed until a response has shown the size of this extent's fragments.
@@ -244,7 +244,7 @@ impl ExtentReader {
                 if *extent == self.extent.id =>
             {
                 if let Some((turn, _)) = state.requests.remove(request_id) {
-                    context.presence.airtime.finish_turn(context.now, turn);
+                    context.link.scheduler.finish_turn(context.now, turn);
                 }
                 let byte_count: u64 = fragments.iter().map(|fragment| fragment.data.len() as u64).sum();
                 self.mean_fragment_bytes = FRAGMENT_HEADER_BYTES + byte_count / fragments.len().max(1) as u64;
@@ -310,16 +310,17 @@ impl ExtentReader {
             {
                 continue;
             }
-            let request =
-                context.presence.create_turn_request(context.presence.get_holder_id(member), Urgency::Critical);
-            let position_count = match context.presence.airtime.request_turn(now, request) {
-                Ok(_) if self.received_count == 0 => INITIAL_POSITION_COUNT,
-                Ok(max_bytes) => (max_bytes / self.mean_fragment_bytes).max(1),
+            let transfer = Transfer::new(Flow::Tail, Class::Succession, context.presence.get_holder_id(member));
+            let grant = match context.link.poll_grant(now, transfer) {
+                Ok(grant) => grant,
                 Err(retry_time) => return self.retry_time = Some(retry_time),
             };
+            let position_count = match self.received_count {
+                0 => INITIAL_POSITION_COUNT,
+                _ => (grant.max_bytes / self.mean_fragment_bytes).max(1),
+            };
             let positions = Vec::from_iter(self.iter_needed_positions(now, index).take(position_count as usize));
-            let turn =
-                context.presence.airtime.start_turn(now, request, positions.len() as u64 * self.mean_fragment_bytes);
+            let turn = context.link.start_turn(now, grant, positions.len() as u64 * self.mean_fragment_bytes);
             self.request_count += 1;
             self.members[index].last_progress = now;
             self.members[index].requests.insert(self.request_count, (turn, positions.iter().copied().collect()));

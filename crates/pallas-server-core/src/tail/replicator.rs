@@ -122,7 +122,7 @@ impl Replicator {
 
     /// Returns the size of a bundle's next chunk. It leaves a part of the limit on unsaved bytes to new writes.
     pub fn compute_bundle_chunk_size(&self, context: &Context) -> usize {
-        let coded_bytes = context.presence.link_costs.base_cost().get_byte_count(BUNDLE_WINDOW_AIRTIME) as usize;
+        let coded_bytes = context.link.costs.base_cost().get_byte_count(BUNDLE_WINDOW_AIRTIME) as usize;
         let window_bytes = self.get_data_size(coded_bytes).min(self.compute_bundle_limit(context) * 3 / 4);
         window_bytes.saturating_sub(self.sum_unsaved_bytes()).min(window_bytes / 2).max(MIN_BUNDLE_CHUNK_BYTES)
     }

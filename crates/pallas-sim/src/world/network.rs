@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use pallas_device_core::Input;
 use pallas_server_core::Event;
-use pallas_server_core::airtime::link_model::LinkModel;
+use pallas_server_core::link::link_model::LinkModel;
 use pallas_wire::airtime::{ByteCost, CostSample};
 use pallas_wire::identity::Peer;
 use pallas_wire::ids::{ConnectionId, Member};

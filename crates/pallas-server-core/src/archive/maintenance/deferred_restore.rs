@@ -5,13 +5,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use pallas_codec::hash::Hash;
 use pallas_wire::time::Instant;
 
-use crate::airtime::Urgency;
 use crate::archive::context::Context;
 use crate::archive::coverage::name_needed_devices;
 use crate::archive::effect::{JobId, LocalInventory, Work, WorkError, WorkOutput, Workspace};
 use crate::archive::manifest::Manifest;
 use crate::archive::pull::Puller;
 use crate::archive::status::DeferredStatus;
+use crate::link::Class;
 use crate::membership::presence::Presence;
 
 /// Few enough that a stripe which a read needs does not wait long for the disk or the link.
@@ -39,7 +39,7 @@ impl DeferredRestore {
         let pending: BTreeMap<Hash, usize> = hashes.into_iter().zip(0..).collect();
         Some(Self {
             job,
-            puller: Puller::new(context.now, job, Workspace::Live, Urgency::Background),
+            puller: Puller::new(context.now, job, Workspace::Live, Class::Maintenance),
             local,
             queued: pending.iter().map(|(&hash, &index)| (index, hash)).collect(),
             pending,
@@ -86,7 +86,7 @@ impl DeferredRestore {
                 self.queued
                     .extend(std::mem::take(&mut self.active).into_iter().map(|hash| (self.pending[&hash], hash)));
                 self.job = context.allocate_job();
-                self.puller = Puller::new(context.now, self.job, Workspace::Live, Urgency::Background);
+                self.puller = Puller::new(context.now, self.job, Workspace::Live, Class::Maintenance);
                 self.retry_at = context.now + context.config.retry_delay;
             }
         }

@@ -8,11 +8,11 @@ use pallas_wire::ids::LogPoint;
 use pallas_wire::time::Instant;
 
 use super::jobs::{Jobs, Purpose};
-use crate::airtime::Urgency;
 use crate::archive::context::Context;
 use crate::archive::effect::{AdminError, AdminReply, RequestId};
 use crate::archive::manifest::Manifest;
 use crate::archive::status::{JobKind, SealFailure};
+use crate::link::Class;
 
 /// The longest time that `pallas import` is expected to take between two chunks.
 const IMPORT_CHUNK_GAP: Duration = Duration::from_secs(10);
@@ -68,7 +68,7 @@ impl Importer {
             waiting_request: Some(request),
             requested_position: WritePosition(0),
         });
-        jobs.placer.urgency = Urgency::Foreground;
+        jobs.placer.class = Class::Backlog;
         Ok(())
     }
 
@@ -94,7 +94,7 @@ impl Importer {
     pub fn end_session(&mut self, now: Instant, jobs: &mut Jobs, session_id: RequestId) {
         if self.session.take_if(|session| session.id == session_id).is_some() {
             self.settled_at = now + IMPORT_CHUNK_GAP;
-            jobs.placer.urgency = Urgency::Background;
+            jobs.placer.class = Class::Maintenance;
         }
     }
 

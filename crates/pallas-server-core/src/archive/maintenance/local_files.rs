@@ -7,11 +7,11 @@ use pallas_wire::simulation::RareState;
 use pallas_wire::time::Instant;
 
 use super::audit::get_verification_spacing;
-use crate::airtime::Urgency;
 use crate::archive::context::Context;
 use crate::archive::effect::{JobId, Work, WorkError, WorkOutput, Workspace};
 use crate::archive::manifest::Manifest;
 use crate::archive::pull::Puller;
+use crate::link::Class;
 
 pub(super) struct LocalFiles {
     /// The job that installs segments and deletes unlisted files.
@@ -143,5 +143,5 @@ impl LocalFiles {
 }
 
 fn create_puller(context: &Context, job: JobId) -> Puller {
-    Puller::new(context.now, job, Workspace::Live, Urgency::Background)
+    Puller::new(context.now, job, Workspace::Live, Class::Maintenance)
 }

@@ -108,7 +108,7 @@ impl Merger {
     fn has_airtime_for_full_merge(&self, context: &Context, manifest: &Manifest, planner: &Planner) -> bool {
         let fragment_bytes = sum_rewritten_bytes(manifest, &manifest.segments) as f64 * planner.layout.get_expansion();
         let holder_count = planner.redundancy.get_target_count(context.config.max_data_count);
-        let airtime = estimate_placement_airtime(context.presence, holder_count, fragment_bytes as u64);
+        let airtime = estimate_placement_airtime(context, holder_count, fragment_bytes as u64);
         let interval = airtime.div_f64(context.config.full_merge_airtime_share);
         let first_merge_at = context.state.drained_at + interval.min(context.config.presence_slot);
         self.last_full_merge_at.map_or(first_merge_at, |time| time + interval) <= context.now

@@ -256,7 +256,7 @@ impl Maintenance {
             HolderResponse::Data { request_id, data } => {
                 self.readiness.on_data(holder, request_id, data.is_some());
                 self.iter_pullers().for_each(|puller| {
-                    puller.on_data(context.now, &mut context.presence.airtime, holder, request_id, data.as_ref())
+                    puller.on_data(context.now, &mut context.link.scheduler, holder, request_id, data.as_ref())
                 });
             }
             HolderResponse::Inventory { start, fragments, next, .. } => {

@@ -73,8 +73,7 @@ impl Repairer {
             let additions = planner.plan_additions(stripe, SpaceUse::Record, &BTreeSet::new());
             let stripe_bytes = additions.len() as u64 * stripe.fragment_size();
             selected.extend((stripe_bytes > 0).then_some(stripe));
-            self.available_seconds -=
-                sum_fragment_airtime(&context.presence.link_costs, stripe, &additions).as_secs_f64();
+            self.available_seconds -= sum_fragment_airtime(&context.link.costs, stripe, &additions).as_secs_f64();
             job_bytes += stripe_bytes;
         }
         start_repair_job(context, jobs, planner, selected);

@@ -20,7 +20,7 @@ const MIN_LOAD_PERIOD: Duration = Duration::from_secs(5);
 pub(super) fn is_link_idle(context: &Context) -> bool {
     let tail = &context.state.tail;
     let period = (context.now - tail.first_saved_at.unwrap_or(context.now)).max(MIN_LOAD_PERIOD);
-    estimate_placement_airtime(context.presence, context.config.max_ensemble_size, tail.raw_bytes)
+    estimate_placement_airtime(context, context.config.max_ensemble_size, tail.raw_bytes)
         <= period.mul_f64(MAX_IDLE_AIRTIME_SHARE)
 }
 

@@ -11,12 +11,12 @@ use pallas_wire::stripe::{FragmentId, FragmentLocation, HolderId, Stamp, Stripe}
 use pallas_wire::time::Instant;
 
 use super::planner::Planner;
-use crate::airtime::{TurnId, Urgency};
 use crate::archive::context::Context;
 use crate::archive::effect::{JobId, Work, Workspace};
 use crate::archive::manifest::Manifest;
 use crate::archive::space::{Redundancy, SpaceUse};
 use crate::archive::status::JobKind;
+use crate::link::{Class, Flow, Transfer, TurnId};
 
 /// The number of stripes of one job whose fragments are in memory.
 const MAX_ACTIVE_STRIPES: usize = 4;
@@ -96,7 +96,7 @@ pub struct Placer {
     epoch: Epoch,
     /// The most urgent kind first.
     jobs: BTreeMap<(JobKind, JobId), JobState>,
-    pub urgency: Urgency,
+    pub class: Class,
     /// The holders that have not answered a request in time. They get no more until they do.
     unresponsive: BTreeSet<HolderId>,
     pub sent_bytes: BTreeMap<JobKind, u64>,
@@ -107,7 +107,7 @@ impl Placer {
         Self {
             epoch,
             jobs: BTreeMap::new(),
-            urgency: Urgency::Background,
+            class: Class::Maintenance,
             unresponsive: BTreeSet::new(),
             sent_bytes: BTreeMap::new(),
         }
@@ -163,7 +163,7 @@ impl Placer {
         let Some(sent) = active.round.sent.extract_if(.., |sent| sent.location == location).next() else { return };
         active.stripe.locations.extend(is_stored.then_some(location));
         active.round.has_failure |= !is_stored;
-        context.presence.airtime.finish_turn(context.now, sent.turn);
+        context.link.scheduler.finish_turn(context.now, sent.turn);
     }
 
     pub fn on_offline(&mut self, holder: HolderId) {
@@ -196,18 +196,18 @@ impl Placer {
                         round.has_failure = true;
                         continue;
                     }
-                    let (request, byte_count) =
-                        (context.presence.create_turn_request(location.holder, self.urgency), data.len() as u64);
+                    let flow = if kind == JobKind::Seal { Flow::Seal } else { Flow::Placement };
+                    let byte_count = data.len() as u64;
                     if kind == JobKind::Seal {
                         let start_time = *state.first_send_time.get_or_insert(context.now);
-                        context.presence.airtime.background_share.record_waiting_seal(context.now, start_time);
+                        context.link.scheduler.background_share.record_waiting_seal(context.now, start_time);
                     }
-                    if context.request_turn(request).is_none() {
+                    let Some(grant) = context.poll_grant(Transfer::new(flow, self.class, location.holder)) else {
                         return round.unsent.push_front((location, data));
-                    }
+                    };
                     *self.sent_bytes.entry(kind).or_default() += byte_count;
-                    let timeout = store_timeout + request.cost.get_airtime(byte_count) * TIMEOUT_AIRTIME_MULTIPLE;
-                    let turn = context.presence.airtime.start_turn(context.now, request, byte_count);
+                    let timeout = store_timeout + grant.cost.get_airtime(byte_count) * TIMEOUT_AIRTIME_MULTIPLE;
+                    let turn = context.link.start_turn(context.now, grant, byte_count);
                     round.sent.push(SentFragment { location, expires_at: context.now + timeout, turn });
                     let (id, stamp) =
                         (stripe.get_fragment_id(location.index), Stamp { epoch: self.epoch, placement: job.0 });

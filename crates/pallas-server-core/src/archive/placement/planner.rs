@@ -138,7 +138,7 @@ impl Allocation<'_> {
 
 impl Planner {
     pub fn new(context: &Context, manifest: &Manifest, redundancy: Redundancy) -> Self {
-        let has_slow_devices = context.presence.link_costs.has_slow_devices();
+        let has_slow_devices = context.link.costs.has_slow_devices();
         let presence = &*context.presence;
         let balances = context.compute_balances(manifest);
         let layout = Layout::new(context, manifest, &balances, redundancy);
@@ -150,8 +150,8 @@ impl Planner {
                 is_present: record.is_staying(context.now),
                 is_stable: presence.is_stable(record),
                 is_confirmed: context.state.confirmations.is_confirmed(holder),
-                is_slow: presence.link_costs.is_slow(holder),
-                may_be_slow: has_slow_devices && presence.link_costs.needs_long_sample(holder),
+                is_slow: context.link.costs.is_slow(holder),
+                may_be_slow: has_slow_devices && context.link.costs.needs_long_sample(holder),
                 balance,
             })
         });

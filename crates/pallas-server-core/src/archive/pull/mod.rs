@@ -28,7 +28,8 @@ use super::coverage::Shortfall;
 use super::effect::{JobId, Work, Workspace};
 use super::manifest::Manifest;
 use super::placement::get_holder_group;
-use crate::airtime::{AirtimeScheduler, Urgency};
+use crate::link::Class;
+use crate::link::scheduler::AirtimeScheduler;
 use crate::membership::presence::Presence;
 
 /// The limit on the size of the open and submitted stripes, which are in memory.
@@ -50,7 +51,7 @@ struct OpenTransfer {
 pub(super) struct Puller {
     job: JobId,
     workspace: Workspace,
-    urgency: Urgency,
+    class: Class,
     requests: RequestTable,
     queued: VecDeque<Transfer>,
     /// The stripes that precede all others, lowest rank first.
@@ -76,11 +77,11 @@ pub(super) struct Puller {
 }
 
 impl Puller {
-    pub fn new(now: Instant, job: JobId, workspace: Workspace, urgency: Urgency) -> Self {
+    pub fn new(now: Instant, job: JobId, workspace: Workspace, class: Class) -> Self {
         Self {
             job,
             workspace,
-            urgency,
+            class,
             requests: RequestTable::default(),
             queued: VecDeque::new(),
             ranks: BTreeMap::new(),

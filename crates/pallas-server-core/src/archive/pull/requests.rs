@@ -8,8 +8,9 @@ use pallas_wire::stripe::{FragmentId, HolderId};
 use pallas_wire::time::Instant;
 use rustc_hash::FxHashMap;
 
-use crate::airtime::{AirtimeScheduler, TurnId, TurnRequest};
 use crate::archive::context::Context;
+use crate::link::scheduler::AirtimeScheduler;
+use crate::link::{Grant, TurnId};
 
 #[derive(Clone)]
 pub(super) struct Request {
@@ -51,10 +52,16 @@ impl RequestTable {
         self.turns.values().any(|&(other, _)| other == holder)
     }
 
-    pub fn start_turn(&mut self, context: &mut Context, request: TurnRequest, ranges: Vec<(FragmentId, Range<u32>)>) {
-        let (holder, byte_count) = (request.holder, ranges.iter().map(|(_, range)| range.len() as u64).sum());
-        let turn = context.presence.airtime.start_turn(context.now, request, byte_count);
-        context.schedule_timer(context.presence.airtime.get_deadline(turn));
+    pub fn start_turn(
+        &mut self,
+        context: &mut Context,
+        holder: HolderId,
+        grant: Grant,
+        ranges: Vec<(FragmentId, Range<u32>)>,
+    ) {
+        let byte_count = ranges.iter().map(|(_, range)| range.len() as u64).sum();
+        let turn = context.link.start_turn(context.now, grant, byte_count);
+        context.schedule_timer(context.link.scheduler.get_deadline(turn));
         self.turns.insert(turn, (holder, ranges.len()));
         let mut end_offset = 0;
         for (id, range) in ranges {
@@ -64,8 +71,8 @@ impl RequestTable {
             self.requests.insert(request_id, Request { request_id, holder, id, range, turn: Some(turn), end_offset });
         }
         self.get_sender_mut(holder).requested_bytes += byte_count;
-        if context.presence.link_costs.is_slow(holder) {
-            context.presence.link_costs.slow_pull_time = Some(context.now);
+        if context.link.costs.is_slow(holder) {
+            context.link.costs.slow_pull_time = Some(context.now);
         }
     }
 
@@ -102,10 +109,10 @@ impl RequestTable {
     pub fn cancel_overdue_turns(&mut self, context: &mut Context) -> Vec<Request> {
         let mut cancelled = Vec::new();
         while let Some((_, &(holder, _))) =
-            self.turns.iter().find(|&(&turn, _)| context.is_due(context.presence.airtime.get_deadline(turn)))
+            self.turns.iter().find(|&(&turn, _)| context.is_due(context.link.scheduler.get_deadline(turn)))
         {
             for (turn, _) in self.turns.extract_if(.., |_, (other, _)| *other == holder) {
-                context.presence.airtime.cancel_turn(context.now, turn);
+                context.link.scheduler.cancel_turn(context.now, turn);
             }
             context.send_request(holder, HolderRequest::CancelReads);
             self.requests.retain(|_, request| request.holder != holder || request.turn.is_some());

@@ -143,7 +143,7 @@ impl Transfer {
     }
 
     fn list_sources(&self, context: &Context, requests: &RequestTable) -> Vec<Source> {
-        let (presence, now) = (&*context.presence, context.now);
+        let (presence, link, now) = (&*context.presence, &*context.link, context.now);
         let create_source = |location @ FragmentLocation { holder, index }| {
             let buffer = self.find_buffer(index).map(|position| &self.buffers[position]);
             if buffer.is_some_and(FragmentBuffer::is_complete) || !presence.is_online(holder) {
@@ -151,8 +151,8 @@ impl Transfer {
             }
             let byte_count = self.count_unrequested_bytes(index);
             let penalty = AVOIDANCE_PENALTY * u32::from(requests.get_sender(holder).is_avoided);
-            let cost = presence.airtime.correct_cost(now, holder, presence.link_costs.get_cost(holder));
-            let airtime = match presence.airtime.count_recent_failures(now, holder) {
+            let cost = link.scheduler.correct_cost(now, holder, link.costs.get_cost(holder));
+            let airtime = match link.scheduler.count_recent_failures(now, holder) {
                 _ if byte_count == 0 => Duration::ZERO,
                 0 => cost.get_airtime(byte_count) + penalty,
                 count => cost.get_airtime(self.stripe.fragment_size()) * FAILURE_PENALTY_FACTOR.pow(count) + penalty,

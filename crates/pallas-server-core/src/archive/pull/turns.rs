@@ -8,8 +8,8 @@ use pallas_wire::stripe::{FragmentId, FragmentLocation, HolderId};
 
 use super::transfer::Transfer;
 use super::{OpenTransfer, Puller};
-use crate::airtime::TurnRequest;
 use crate::archive::context::Context;
+use crate::link::{self, Flow};
 
 /// Few long turns waste less airtime than many short ones. Before the others must have uploaded as much, a device
 /// therefore uploads its *quota*: this multiple of an equal share, or a hundredth of the pull if that is more.
@@ -31,24 +31,22 @@ impl Puller {
     /// Returns false if no fragment is left to request, or the scheduler grants no turn yet.
     pub(super) fn start_next_turn(&mut self, context: &mut Context) -> bool {
         let preferred = context
-            .presence
-            .airtime
+            .link
+            .scheduler
             .find_preferred_sender(context.now)
             .filter(|&holder| self.sum_unrequested_bytes(holder, MIN_QUOTA_BYTES) >= MIN_QUOTA_BYTES);
         let is_selection_new = self.next_sender.is_none();
         self.next_sender = self.next_sender.or_else(|| self.select_sender(context));
         for (holder, max_bytes) in preferred.zip(Some(u64::MAX)).into_iter().chain(self.next_sender) {
-            let request =
-                TurnRequest { reports_progress: true, ..context.presence.create_turn_request(holder, self.urgency) };
-            let Some(granted_bytes) = context.request_turn(request) else { return false };
-            let max_bytes =
-                if context.presence.link_costs.is_probably_slow(holder) { SHORT_SAMPLE_BYTES } else { max_bytes };
+            let transfer = link::Transfer { flow: Flow::Pull, class: self.class, holder, reports_progress: true };
+            let Some(grant) = context.poll_grant(transfer) else { return false };
+            let max_bytes = if context.link.costs.is_probably_slow(holder) { SHORT_SAMPLE_BYTES } else { max_bytes };
             self.next_sender.take_if(|(other, _)| *other == holder);
             let ranges =
-                self.take_ranges(context, holder, self.choose_turn_bytes(holder, granted_bytes.min(max_bytes)));
+                self.take_ranges(context, holder, self.choose_turn_bytes(holder, grant.max_bytes.min(max_bytes)));
             if !ranges.is_empty() {
                 self.probe_count = if is_measured(context, holder) { 0 } else { self.probe_count + 1 };
-                self.requests.start_turn(context, request, ranges);
+                self.requests.start_turn(context, holder, grant, ranges);
                 return true;
             }
         }
@@ -161,5 +159,5 @@ impl Puller {
 }
 
 fn is_measured(context: &Context, holder: HolderId) -> bool {
-    context.presence.airtime.is_rate_confirmed(holder) || context.presence.link_costs.is_slow(holder)
+    context.link.scheduler.is_rate_confirmed(holder) || context.link.costs.is_slow(holder)
 }

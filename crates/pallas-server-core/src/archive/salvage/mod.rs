@@ -26,6 +26,7 @@ use super::context::Context;
 use super::effect::{JobId, Work, WorkError, WorkOutput, Workspace};
 use super::pull::Puller;
 use super::replay::{Replay, SalvagedWrite, is_generated_by_salvage};
+use crate::link::Link;
 use crate::membership::presence::Presence;
 use crate::tail::LoggedBatch;
 
@@ -99,10 +100,11 @@ impl Archive {
         &mut self,
         now: Instant,
         presence: &mut Presence,
+        link: &mut Link,
         update: impl FnOnce(&mut Salvager) -> T,
     ) -> T {
         let result = update(&mut self.salvager);
-        self.salvager.run_due_work(&mut Context { config: &self.config, now, presence, state: &mut self.state });
+        self.salvager.run_due_work(&mut Context { config: &self.config, now, presence, link, state: &mut self.state });
         result
     }
 
@@ -384,20 +386,21 @@ mod timer_tests {
     #[test]
     fn an_idle_archive_reads_a_source_as_soon_as_it_is_pulled() {
         let (config, now) = (ArchiveConfig::default(), Instant::default() + Duration::from_secs(60));
+        let link = &mut Link::default();
         let (presence, mut archive) = (&mut Presence::new(config.presence_slot), Archive::new(config, 0));
         let (genesis, version, voter_sets, revocations, format_level) = Default::default();
         let mut value =
             RegisterValue::from_genesis(Membership { genesis, version, voter_sets, revocations, format_level });
         let missing_ranges = vec![WritePosition(1)..=WritePosition(1)];
         value.branches.push(Branch { missing_ranges, ..Branch::from_base(&value, &Default::default()) });
-        archive.update_salvager(now, presence, |salvager| salvager.set_branches(&value));
+        archive.update_salvager(now, presence, link, |salvager| salvager.set_branches(&value));
         let Some(ArchiveEffect::Run { job, .. }) = archive.poll_effect() else { panic!("the pull has not started") };
         let result = Ok(WorkOutput::Listed(Default::default()));
-        archive.on_event(now, presence, ArchiveEvent::Finished { job, result });
+        archive.on_event(now, presence, link, ArchiveEvent::Finished { job, result });
 
         assert_eq!(archive.next_deadline(), Some(now + PASS_CHECK_INTERVAL));
 
-        archive.on_timer(now + PASS_CHECK_INTERVAL, presence);
+        archive.on_timer(now + PASS_CHECK_INTERVAL, presence, link);
         assert!(matches!(archive.poll_effect(), Some(ArchiveEffect::Run { work: Work::InstallSegments(_), .. })));
     }
 }

@@ -33,7 +33,7 @@ fn get_first_stripe(site: &Site) -> &Stripe {
 
 fn seal_entries(site: &mut Site, entry_count: usize) {
     site.save_entries(entry_count);
-    site.archive.request_seal(site.now, &mut site.presence);
+    site.archive.request_seal(site.now, &mut site.presence, &mut site.link);
     site.run_until(Site::is_sealed);
 }
 
@@ -150,7 +150,7 @@ fn the_fragments_of_revoked_devices_count_for_nothing_in_a_check() {
     site.seal_stripes(1);
     site.add_devices(7, 1000);
     for index in 0..5 {
-        site.archive.on_member_revoked(site.now, &mut site.presence, site.devices[index].member);
+        site.archive.on_member_revoked(site.now, &mut site.presence, &mut site.link, site.devices[index].member);
     }
     assert_eq!(check_readiness(&mut site).now.margin, 1);
 }

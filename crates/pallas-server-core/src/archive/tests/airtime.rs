@@ -104,18 +104,3 @@ fn new_stripes_go_to_fast_devices_if_those_are_enough() {
         assert!(stripe.locations.iter().all(|location| !slow_holders.contains(&location.holder)));
     }
 }
-
-#[test]
-fn an_abandoned_store_after_a_stalled_turn_delays_others_briefly() {
-    use crate::airtime::{AirtimeScheduler, TurnRequest, Urgency};
-    let site = Site::start(7);
-    let store = site.presence.create_turn_request(site.presence.iter().next().unwrap().0, Urgency::Background);
-    let (mut scheduler, stall_end) = (AirtimeScheduler::default(), site.now + SECOND);
-    let turn = scheduler.start_turn(site.now, TurnRequest { reports_progress: true, ..store }, 4_096);
-    scheduler.record_progress(site.now, turn, 512);
-    scheduler.finish_turn(stall_end, turn);
-
-    scheduler.start_turn(stall_end, store, 256 << 10);
-
-    assert!(scheduler.request_turn(stall_end + 10 * SECOND, store).is_ok());
-}

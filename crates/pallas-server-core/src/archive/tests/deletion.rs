@@ -6,7 +6,7 @@ fn an_absent_device_deletes_merged_inputs_when_it_returns() {
     let mut site = Site::start(120);
     for _ in 0..4 {
         site.save_entries(5);
-        site.archive.request_seal(site.now, &mut site.presence);
+        site.archive.request_seal(site.now, &mut site.presence, &mut site.link);
         site.run_until(Site::is_sealed);
     }
     site.disconnect(0..20);

@@ -119,7 +119,10 @@ fn presence_statistics_survive_a_rebuild() {
     site.seal_stripes(1);
 
     site.rebuild_from_devices();
-    assert_eq!(site.archive.list_holders(&site.presence).iter().filter(|holder| holder.is_stable).count(), 8);
+    assert_eq!(
+        site.archive.list_holders(&site.presence, &site.link).iter().filter(|holder| holder.is_stable).count(),
+        8
+    );
 }
 
 #[test]

@@ -18,7 +18,7 @@ pub fn start_site_with_staged_merge() -> Site {
     let mut site = Site::start(40);
     for _ in 0..4 {
         site.save_entries(45);
-        site.archive.request_seal(site.now, &mut site.presence);
+        site.archive.request_seal(site.now, &mut site.presence, &mut site.link);
         site.run_until(Site::is_sealed);
     }
     site.disconnect(25..40);
@@ -89,7 +89,12 @@ fn an_import_does_not_hold_admission_for_a_seal_that_keeps_failing() {
     assert!(error.to_string().contains("cannot seal") && site.now - start < MINUTE, "{error}");
     site.is_failing = |_| false;
     let body = AdminRequest::EndImport { session: RequestId(0) };
-    site.archive.on_event(site.now, &mut site.presence, ArchiveEvent::Requested { request: RequestId(1), body });
+    site.archive.on_event(
+        site.now,
+        &mut site.presence,
+        &mut site.link,
+        ArchiveEvent::Requested { request: RequestId(1), body },
+    );
     assert!(!site.archive.is_holding_admission());
     site.send_admin_request(AdminRequest::BeginImport).unwrap();
 }
@@ -129,7 +134,7 @@ fn a_merge_at_night_leaves_no_data_on_the_tablets_alone() {
             site.disconnect(tablet_count..device_count);
         }
         site.save_entries(1);
-        site.archive.request_seal(site.now, &mut site.presence);
+        site.archive.request_seal(site.now, &mut site.presence, &mut site.link);
         site.run_until(Site::is_sealed);
     }
     site.run_for(10 * MINUTE);
@@ -152,7 +157,12 @@ fn an_import_seals_the_tail_and_holds_admission_until_it_ends() {
     assert!(site.archive.is_holding_admission());
 
     let body = AdminRequest::EndImport { session: RequestId(0) };
-    site.archive.on_event(site.now, &mut site.presence, ArchiveEvent::Requested { request: RequestId(1), body });
+    site.archive.on_event(
+        site.now,
+        &mut site.presence,
+        &mut site.link,
+        ArchiveEvent::Requested { request: RequestId(1), body },
+    );
     assert!(!site.archive.is_holding_admission());
     site.rebuild_from_devices();
 }
@@ -204,7 +214,12 @@ fn an_import_that_does_not_fit_is_refused() {
 fn start_segment_import(site: &mut Site) -> Vec<(JobId, Work)> {
     let positions = WritePosition(site.root.sealed.write.0 + 1)..=site.append_entries(ENTRIES_PER_STRIPE);
     let body = AdminRequest::ImportSegment { session: RequestId(0), positions };
-    site.archive.on_event(site.now, &mut site.presence, ArchiveEvent::Requested { request: RequestId(1), body });
+    site.archive.on_event(
+        site.now,
+        &mut site.presence,
+        &mut site.link,
+        ArchiveEvent::Requested { request: RequestId(1), body },
+    );
     let get_work = |effect| match effect {
         ArchiveEffect::Run { job, work, .. } => (job, work),
         ArchiveEffect::Reply { result, .. } => panic!("the request was answered early with {result:?}"),
@@ -236,7 +251,7 @@ fn an_imported_segment_is_built_again_if_a_merge_unlists_a_stripe_that_it_reuses
         if matches!(result, Ok(WorkOutput::Built { raw_bytes: 1, .. })) {
             site.run_until(|site| site.get_status().jobs.iter().any(|job| job.kind == JobKind::Manifest));
         }
-        site.archive.on_event(site.now, &mut site.presence, ArchiveEvent::Finished { job, result });
+        site.archive.on_event(site.now, &mut site.presence, &mut site.link, ArchiveEvent::Finished { job, result });
     }
     site.run_for(MINUTE);
     assert!(site.is_sealed());
@@ -251,7 +266,7 @@ fn an_imported_segment_is_not_built_while_the_local_files_are_updated() {
     assert!(!started.is_empty() && !started.iter().any(|(_, work)| matches!(work, Work::BuildSegment { .. })));
     for (job, work) in started {
         let result = run_work(&mut site.live, &DATA_KEY, work);
-        site.archive.on_event(site.now, &mut site.presence, ArchiveEvent::Finished { job, result });
+        site.archive.on_event(site.now, &mut site.presence, &mut site.link, ArchiveEvent::Finished { job, result });
     }
     site.run_until(Site::is_sealed);
 }

@@ -16,10 +16,11 @@ use pallas_wire::stripe::Stripe;
 use rand::{RngCore, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::airtime::link_model::LinkModel;
 use crate::archive::memory_workspace::{MemoryFiles, MemoryWorkspace};
 use crate::archive::worker::{WorkResult, WorkspaceIo, run_work};
 use crate::archive::*;
+use crate::link::Link;
+use crate::link::link_model::LinkModel;
 use crate::membership::presence::Presence;
 use crate::membership::presence::tests::create_member;
 
@@ -61,6 +62,7 @@ pub struct Site {
     pub now: Instant,
     pub config: ArchiveConfig,
     pub presence: Presence,
+    pub link: Link,
     pub archive: Archive,
     pub live: MemoryWorkspace<Bytes>,
     pub devices: Vec<Device>,
@@ -75,7 +77,7 @@ pub struct Site {
     /// By arrival time and sequence number, with the index of the device.
     deliveries: BTreeMap<(Instant, u64), (usize, Delivery)>,
     sequence: u64,
-    link: LinkModel<(usize, Delivery)>,
+    medium: LinkModel<(usize, Delivery)>,
     /// Takes effect at the next start of a server.
     pub cell_count: usize,
     replies: Vec<Result<AdminReply, AdminError>>,
@@ -114,6 +116,7 @@ impl Site {
         let mut site = Self {
             now: Instant::default(),
             presence: Presence::new(config.presence_slot),
+            link: Link::default(),
             archive: Archive::new(config.clone(), 0),
             config,
             live: create_workspace(MemoryFiles::default()),
@@ -126,7 +129,7 @@ impl Site {
             epoch: Epoch::default(),
             deliveries: BTreeMap::new(),
             sequence: 0,
-            link: LinkModel::new(1),
+            medium: LinkModel::new(1),
             cell_count: 1,
             replies: Vec::new(),
             rng: ChaCha8Rng::seed_from_u64(1),
@@ -160,11 +163,12 @@ impl Site {
     pub fn start_server(&mut self, files: MemoryFiles) {
         self.epoch.number += 1;
         self.presence = Presence::new(self.config.presence_slot);
+        self.link = Link::default();
         self.archive = Archive::new(self.config.clone(), self.epoch.into());
         self.live = create_workspace(files);
         self.deliveries.clear();
-        self.link = LinkModel::new(self.cell_count);
-        self.archive.start_epoch(self.now, &mut self.presence, self.epoch, self.root.clone());
+        self.medium = LinkModel::new(self.cell_count);
+        self.archive.start_epoch(self.now, &mut self.presence, &mut self.link, self.epoch, self.root.clone());
         for index in 0..self.devices.len() {
             self.devices[index].uploaded_bytes = 0;
             if self.devices[index].is_online {
@@ -179,7 +183,7 @@ impl Site {
         self.run_until(|site| site.archive.is_restored());
         self.expected_log.truncate(self.root.sealed.write.0 as usize);
         assert!(self.live.log == self.expected_log, "the restored log differs from the sealed log");
-        self.archive.on_serving(self.now, &mut self.presence);
+        self.archive.on_serving(self.now, &mut self.presence, &mut self.link);
         self.now - started_at
     }
 
@@ -192,12 +196,19 @@ impl Site {
         for index in indexes {
             self.devices[index].is_online = true;
             if let Some(original) = self.devices[index].original_member {
-                self.archive.transfer_fragments(self.now, &mut self.presence, original, self.devices[index].member);
+                self.archive.transfer_fragments(
+                    self.now,
+                    &mut self.presence,
+                    &mut self.link,
+                    original,
+                    self.devices[index].member,
+                );
             }
-            self.presence.airtime.record_round_trip(self.devices[index].member.into(), 2 * ONE_WAY_DELAY);
+            self.link.scheduler.record_round_trip(self.devices[index].member.into(), 2 * ONE_WAY_DELAY);
             self.archive.on_online(
                 self.now,
                 &mut self.presence,
+                &mut self.link,
                 self.devices[index].member,
                 format!("device-{index}").into(),
             );
@@ -220,7 +231,7 @@ impl Site {
         self.deliveries.retain(|_, (index, _)| !indexes.contains(index));
         for device in &mut self.devices[indexes] {
             device.is_online = false;
-            self.archive.on_offline(self.now, &mut self.presence, device.member);
+            self.archive.on_offline(self.now, &mut self.presence, &mut self.link, device.member);
         }
     }
 
@@ -237,7 +248,7 @@ impl Site {
 
     pub fn save_entries(&mut self, count: usize) {
         let point = LogPoint { write: self.append_entries(count), ..LogPoint::default() };
-        self.archive.on_saved(self.now, &mut self.presence, point, (count * ENTRY_BYTES) as u64);
+        self.archive.on_saved(self.now, &mut self.presence, &mut self.link, point, (count * ENTRY_BYTES) as u64);
     }
 
     pub fn is_sealed(&self) -> bool {
@@ -246,13 +257,18 @@ impl Site {
 
     pub fn seal_stripes(&mut self, stripe_count: usize) {
         self.save_entries(stripe_count * ENTRIES_PER_STRIPE);
-        self.archive.request_seal(self.now, &mut self.presence);
+        self.archive.request_seal(self.now, &mut self.presence, &mut self.link);
         self.run_until(Self::is_sealed);
     }
 
     pub fn send_admin_request(&mut self, body: AdminRequest) -> Result<AdminReply, AdminError> {
-        self.archive.on_event(self.now, &mut self.presence, ArchiveEvent::Requested { request: RequestId(0), body });
-        self.archive.on_tail_drained(self.now, &mut self.presence);
+        self.archive.on_event(
+            self.now,
+            &mut self.presence,
+            &mut self.link,
+            ArchiveEvent::Requested { request: RequestId(0), body },
+        );
+        self.archive.on_tail_drained(self.now, &mut self.presence, &mut self.link);
         self.run_until(|site| !site.replies.is_empty());
         self.replies.remove(0)
     }
@@ -329,11 +345,11 @@ impl Site {
             return true;
         }
         let arrival = self.deliveries.keys().next().map(|&(time, _)| time);
-        let deadlines = [arrival, self.archive.next_deadline(), self.link.next_deadline()];
+        let deadlines = [arrival, self.archive.next_deadline(), self.medium.next_deadline()];
         self.now = deadlines.into_iter().flatten().fold(end, Instant::min);
-        if self.link.next_deadline().is_some_and(|time| time <= self.now) {
+        if self.medium.next_deadline().is_some_and(|time| time <= self.now) {
             if let Some(delivery) =
-                self.link.poll_departure(self.now).filter(|&(index, _)| self.devices[index].is_online)
+                self.medium.poll_departure(self.now).filter(|&(index, _)| self.devices[index].is_online)
             {
                 self.sequence += 1;
                 self.deliveries.insert((self.now + ONE_WAY_DELAY, self.sequence), delivery);
@@ -344,10 +360,16 @@ impl Site {
             Some((index, Delivery::Request(request))) => self.answer_request(index, request),
             Some((index, Delivery::Response(response))) => {
                 self.measure_response(index, &response);
-                self.archive.on_message(self.now, &mut self.presence, self.devices[index].member, response)
+                self.archive.on_message(
+                    self.now,
+                    &mut self.presence,
+                    &mut self.link,
+                    self.devices[index].member,
+                    response,
+                )
             }
             None if self.archive.next_deadline() == Some(self.now) => {
-                self.archive.on_timer(self.now, &mut self.presence)
+                self.archive.on_timer(self.now, &mut self.presence, &mut self.link)
             }
             None => return false,
         }
@@ -357,7 +379,7 @@ impl Site {
     fn measure_response(&mut self, index: usize, response: &HolderResponse) {
         let HolderResponse::Data { data: Some(data), .. } = response else { return };
         if let Some(sample) = CostSample::simulate(data.len() as u64, self.get_airtime(index, data.len())) {
-            self.presence.record_link_cost(self.now, self.devices[index].member.into(), sample);
+            self.link.record_cost(self.now, self.devices[index].member.into(), sample);
         }
     }
 
@@ -374,13 +396,18 @@ impl Site {
                 ArchiveEffect::Reply { result, .. } => self.replies.push(result),
                 ArchiveEffect::Run { job, workspace, work } => {
                     let result = self.execute_work(workspace, work);
-                    self.archive.on_event(self.now, &mut self.presence, ArchiveEvent::Finished { job, result });
+                    self.archive.on_event(
+                        self.now,
+                        &mut self.presence,
+                        &mut self.link,
+                        ArchiveEvent::Finished { job, result },
+                    );
                 }
             }
-        } else if let Some(root) = self.archive.take_proposal(self.now, &mut self.presence) {
+        } else if let Some(root) = self.archive.take_proposal(self.now, &mut self.presence, &mut self.link) {
             if !self.is_holding_commits {
                 self.root = root;
-                self.archive.on_committed(self.now, &mut self.presence);
+                self.archive.on_committed(self.now, &mut self.presence, &mut self.link);
             }
         } else {
             return false;
@@ -410,7 +437,7 @@ impl Site {
             return;
         }
         if request == HolderRequest::CancelReads {
-            self.link.discard_messages(index, |(sender, delivery)| {
+            self.medium.discard_messages(index, |(sender, delivery)| {
                 *sender == index && matches!(delivery, Delivery::Response(HolderResponse::Data { .. }))
             });
         }
@@ -432,6 +459,6 @@ impl Site {
         };
         let airtime = self.get_airtime(index, encoded.unwrap().len());
         let is_uplink = matches!(delivery, Delivery::Response(_));
-        self.link.enqueue_message(self.now, index, is_uplink, airtime, (index, delivery));
+        self.medium.enqueue_message(self.now, index, is_uplink, airtime, (index, delivery));
     }
 }

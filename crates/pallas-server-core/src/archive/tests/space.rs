@@ -10,7 +10,7 @@ fn save_batch(site: &mut Site) {
     let write = site.append_entries(1);
     let end = LogPoint { write, batch: BatchPosition(write.0), ..LogPoint::default() };
     site.archive.ledger_mut().reserve_batch(end, ENTRY_BYTES as u64 + 128, true);
-    site.archive.on_saved(site.now, &mut site.presence, end, ENTRY_BYTES as u64);
+    site.archive.on_saved(site.now, &mut site.presence, &mut site.link, end, ENTRY_BYTES as u64);
 }
 
 fn set_capacities(site: &mut Site, capacity_bytes: u64) {
@@ -76,7 +76,7 @@ fn admission_leaves_the_space_of_a_running_seal_that_has_lost_a_holder() {
     site.add_devices(1, 100_000);
     site.run_for(SECOND);
     (0..22).for_each(|_| save_batch(&mut site));
-    site.archive.request_seal(site.now, &mut site.presence);
+    site.archive.request_seal(site.now, &mut site.presence, &mut site.link);
     site.run_until(|site| site.get_status().traffic.contains_key(&JobKind::Seal));
     let get_admissible_bytes =
         |site: &Site| site.archive.compute_balances(&site.presence).compute_admissible_bytes(SpaceUse::Record);

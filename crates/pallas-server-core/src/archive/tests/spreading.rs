@@ -17,7 +17,12 @@ fn import_history(site: &mut Site, stripe_count: usize) {
     site.send_admin_request(AdminRequest::BeginImport).unwrap();
     import_stripes(site, stripe_count).unwrap();
     let body = AdminRequest::EndImport { session: RequestId(0) };
-    site.archive.on_event(site.now, &mut site.presence, ArchiveEvent::Requested { request: RequestId(1), body });
+    site.archive.on_event(
+        site.now,
+        &mut site.presence,
+        &mut site.link,
+        ArchiveEvent::Requested { request: RequestId(1), body },
+    );
 }
 
 fn wake_in_background(site: &mut Site, indexes: Range<usize>) {

@@ -17,7 +17,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pallas_codec::signing::PublicKey;
-use pallas_wire::airtime::{CostSample, SampleKind};
 use pallas_wire::ids::Member;
 use pallas_wire::quorum::GENESIS_VOTER_COUNT;
 use pallas_wire::stripe::HolderId;
@@ -28,8 +27,6 @@ use self::history::{AttendanceHistory, SLOT_COUNT, SlotSet};
 pub use self::notes::BackupRecord;
 use self::notes::SiteNotes;
 use super::ensemble_rank;
-use super::link_costs::{LinkCosts, OUTLIER_RATIO};
-use crate::airtime::{AirtimeScheduler, TurnRequest, Urgency};
 
 /// A device is stable if it was online for at least this share of the observation window.
 const STABLE_AVAILABILITY: f64 = 0.8;
@@ -138,8 +135,6 @@ pub struct PresenceSnapshot {
 
 pub struct Presence {
     pub ensemble_ranking: ensemble_rank::EnsembleRanking,
-    pub link_costs: LinkCosts,
-    pub airtime: AirtimeScheduler,
     /// The space for batches that a waiting write needs on each member of the ensemble, and until when.
     pub(crate) tail_requirement: (u64, Instant),
     slot_seconds: u16,
@@ -172,8 +167,6 @@ impl Presence {
     pub fn new(slot_duration: Duration) -> Self {
         Self {
             ensemble_ranking: Default::default(),
-            link_costs: LinkCosts::default(),
-            airtime: AirtimeScheduler::default(),
             tail_requirement: Default::default(),
             slot_seconds: slot_duration.as_secs().clamp(1, u16::MAX.into()) as u16,
             site_second: 0,
@@ -285,21 +278,6 @@ impl Presence {
             self.set_online(now, member, sibling.name.clone());
             self.replace_earlier_stores(member);
         }
-    }
-
-    pub fn record_link_cost(&mut self, now: Instant, holder: HolderId, sample: CostSample) {
-        let previous_cost = self.link_costs.get_cost(holder);
-        if self.link_costs.record_sample(now, holder, sample) {
-            self.airtime.forget_rates();
-        } else if self.link_costs.get_cost(holder).get_ratio(previous_cost) > OUTLIER_RATIO {
-            self.airtime.record_slow_sender(holder);
-        } else if sample.kind == SampleKind::Long && sample.cost.get_ratio(previous_cost) <= OUTLIER_RATIO {
-            self.airtime.confirm_rate(holder, self.link_costs.is_slow(holder));
-        }
-    }
-
-    pub fn create_turn_request(&self, holder: HolderId, urgency: Urgency) -> TurnRequest {
-        TurnRequest { holder, cost: self.link_costs.get_cost(holder), reports_progress: false, urgency }
     }
 
     pub fn set_free_bytes(&mut self, holder: HolderId, free_bytes: u64) {

@@ -54,7 +54,12 @@ impl Observer {
     }
 
     fn select_voters(&mut self, current: &[Member], max_size: usize) -> Option<Vec<Member>> {
-        let selector = SetSelector { presence: &mut self.presence, now: self.now, has_statistics: true };
+        let selector = SetSelector {
+            presence: &mut self.presence,
+            costs: &Default::default(),
+            now: self.now,
+            has_statistics: true,
+        };
         selector.select_voters(current, max_size, &mut ChaCha8Rng::seed_from_u64(0))
     }
 }
@@ -155,7 +160,12 @@ fn before_an_empty_night_the_quorum_stays_with_the_devices_of_the_morning() {
         observer.advance_seconds(8 * HOUR_SECONDS - 5);
     }
     let select_voters = |observer: &mut Observer, current: &[Member]| {
-        let selector = SetSelector { presence: &mut observer.presence, now: observer.now, has_statistics: true };
+        let selector = SetSelector {
+            presence: &mut observer.presence,
+            costs: &Default::default(),
+            now: observer.now,
+            has_statistics: true,
+        };
         selector.select_voters(current, 51, &mut ChaCha8Rng::seed_from_u64(1))
     };
     let voters = select_voters(&mut observer, &create_members(0..late.end)).unwrap();

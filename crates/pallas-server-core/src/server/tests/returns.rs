@@ -207,7 +207,7 @@ fn a_blocked_spare_asks_for_a_renamed_voter_by_its_new_name() {
 
 fn seal_saved_writes(cluster: &mut Cluster) {
     let context = &mut cluster.servers[0].machine.context;
-    context.archive.request_seal(cluster.now, &mut context.presence);
+    context.archive.request_seal(cluster.now, &mut context.presence, &mut context.link);
     cluster.wait_until_sealed(0);
 }
 

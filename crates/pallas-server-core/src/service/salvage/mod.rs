@@ -162,5 +162,5 @@ impl Salvage {
 }
 
 fn update_salvager<T>(context: &mut Context, update: impl FnOnce(&mut Salvager) -> T) -> T {
-    context.archive.update_salvager(context.now, &mut context.presence, update)
+    context.archive.update_salvager(context.now, &mut context.presence, &mut context.link, update)
 }

@@ -56,7 +56,7 @@ fn the_first_seal_of_a_tail_that_follows_a_lost_stripe_has_its_origins() {
     cluster.servers[spare].workspace.log = cluster.servers[0].workspace.log[..1].into();
     apply_new_order(&mut cluster, spare);
     let context = &mut cluster.servers[spare].machine.context;
-    context.archive.request_seal(context.now, &mut context.presence);
+    context.archive.request_seal(context.now, &mut context.presence, &mut context.link);
 
     cluster.wait_for_state(spare, Serving);
     cluster.wait_until(|cluster| cluster.get_value(spare).archive.sealed.write.0 > 1);
@@ -169,7 +169,7 @@ fn new_devices_receive_the_history_although_the_server_restarts_before_its_first
     cluster.run_for_seconds(120);
 
     let machine = &cluster.servers[restarted].machine;
-    let holders = machine.context.archive.list_holders(&machine.context.presence);
+    let holders = machine.context.archive.list_holders(&machine.context.presence, &machine.context.link);
     assert_eq!(holders.iter().filter(|holder| holder.is_lost).count(), 7);
     cluster.isolate_server(restarted);
     let successor = cluster.start_spare(&new_devices);

@@ -7,13 +7,15 @@ use pallas_wire::stripe::HolderId;
 use pallas_wire::time::Instant;
 use pallas_wire::transport::MAX_BURST_BYTES;
 
+use crate::link::{Class, Transfer};
+
 /// Arrivals closer than five aggregate frames show no rate, unless they carry this many bytes.
 const MIN_SAMPLE_DURATION: Duration = Duration::from_millis(27);
 const MIN_SAMPLE_BYTES: u64 = 256 << 10;
 
 /// Whether a transfer competes with the site's writes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Urgency {
+pub(super) enum Urgency {
     /// Like [`Self::Foreground`], and ahead of it.
     Critical,
     /// The site waits for the transfer, so it may take the whole link.
@@ -26,12 +28,23 @@ pub struct TurnId(pub(super) u64);
 
 /// The device at the other end of a transfer, and what its bytes cost when it has its cell to itself.
 #[derive(Clone, Copy, Debug)]
-pub struct TurnRequest {
+pub(crate) struct TurnRequest {
     pub holder: HolderId,
     pub cost: ByteCost,
     /// Whether the turn arrives as many messages, whose progress its owner records.
     pub reports_progress: bool,
-    pub urgency: Urgency,
+    pub(super) urgency: Urgency,
+}
+
+impl TurnRequest {
+    pub fn new(Transfer { class, holder, reports_progress, .. }: Transfer, cost: ByteCost) -> Self {
+        let urgency = match class {
+            Class::Succession => Urgency::Critical,
+            Class::Interactive | Class::Backlog => Urgency::Foreground,
+            Class::Subscription | Class::Attachment | Class::Maintenance => Urgency::Background,
+        };
+        Self { holder, cost, reports_progress, urgency }
+    }
 }
 
 #[derive(Clone, Copy)]

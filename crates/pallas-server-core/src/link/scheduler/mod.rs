@@ -1,11 +1,9 @@
-//! The one owner of the link's time. Every bulk transfer, in either direction, runs in a *turn* that it grants.
+//! Decides when a turn starts, and how many bytes it carries.
 //!
 //! Stations of one Wi-Fi cell collide when they send at once, so turns follow each other. The scheduler predicts when
 //! each leaves the air, and grants the next one a round trip earlier. journal/airtime-scheduler.md has the options.
 
 mod background_share;
-#[cfg(any(test, feature = "simulation"))]
-pub mod link_model;
 mod request_rate;
 mod sender_limit;
 #[cfg(test)]
@@ -24,8 +22,9 @@ use rustc_hash::FxHashMap;
 use self::background_share::BackgroundShare;
 use self::request_rate::RequestRate;
 use self::sender_limit::{SenderLimit, clamp_duration_ratio};
-use self::turn::{Arrival, Turn};
-pub use self::turn::{TurnId, TurnRequest, Urgency};
+pub use self::turn::TurnId;
+pub(crate) use self::turn::TurnRequest;
+use self::turn::{Arrival, Turn, Urgency};
 
 /// A turn is sent in one burst, so it must fit into a queue of 100 ms.
 const FOREGROUND_TURN_AIRTIME: Duration = Duration::from_millis(80);
@@ -107,8 +106,6 @@ pub struct AirtimeScheduler {
     /// Until then, turns are rare and only as large as a sample.
     handshakes_end: Instant,
     pub waiting_handshake_count: usize,
-    /// Until then, a critical turn is waiting.
-    critical_request_expiry: Instant,
     next_background_time: Instant,
     pub background_share: BackgroundShare,
     pub request_rate: RequestRate,
@@ -194,10 +191,14 @@ impl AirtimeScheduler {
     }
 
     /// Returns the most bytes that a turn which starts `now` may carry, or the time at which to ask again.
-    pub fn request_turn(&mut self, now: Instant, request: TurnRequest) -> Result<u64, Instant> {
+    pub(crate) fn request_turn(
+        &mut self,
+        now: Instant,
+        request: TurnRequest,
+        earliest_time: Instant,
+    ) -> Result<u64, Instant> {
         let (airtime, earliest_time) = match request.urgency {
-            Urgency::Critical => (FOREGROUND_TURN_AIRTIME, now),
-            Urgency::Foreground => (FOREGROUND_TURN_AIRTIME, self.critical_request_expiry),
+            Urgency::Critical | Urgency::Foreground => (FOREGROUND_TURN_AIRTIME, earliest_time),
             Urgency::Background => (BACKGROUND_TURN_AIRTIME, self.next_background_time),
         };
         let last_grant_time = self.turns.values().next_back().map_or(Instant::default(), |turn| turn.granted_at);
@@ -206,9 +207,6 @@ impl AirtimeScheduler {
         let max_pause_end = self.queue_pause_starts[request.urgency as usize] + MAX_QUEUE_PAUSE;
         let pause_end = self.paused_until.max(self.queue_drain_time.min(max_pause_end));
         let start_time = earliest_time.max(pause_end).max(self.find_start_time(now, request, airtime));
-        if request.urgency == Urgency::Critical {
-            self.critical_request_expiry = start_time + MIN_UNANSWERED_AIRTIME * u32::from(start_time > now);
-        }
         if start_time > now {
             // The turns that measure devices are small whatever the limit.
             if request.urgency == Urgency::Foreground && (!request.reports_progress || self.has_large_turn()) {
@@ -233,9 +231,8 @@ impl AirtimeScheduler {
         Ok((byte_count * if is_long { LONG_TURN_MULTIPLE } else { 1 }).clamp(SHORT_SAMPLE_BYTES, max_bytes))
     }
 
-    /// Starts the turn that [`Self::request_turn`] has granted. Its owner ends it with [`Self::finish_turn`] or
-    /// [`Self::cancel_turn`]. One that it abandons delays others only until its timeout.
-    pub fn start_turn(&mut self, now: Instant, request: TurnRequest, byte_count: u64) -> TurnId {
+    /// Starts the turn that [`Self::request_turn`] has granted.
+    pub(crate) fn start_turn(&mut self, now: Instant, request: TurnRequest, byte_count: u64) -> TurnId {
         self.turns.retain(|_, turn| now - turn.granted_at < TURN_LIFETIME);
         let device = self.get_device(request.holder);
         let mut seconds_per_byte = self.estimate_seconds_per_byte(now, request.holder, request.cost);

@@ -12,7 +12,7 @@ fn each_urgency_gets_a_turn_every_second_while_the_queue_delay_stays_high() {
     for now in (1_000..11_500).step_by(10).map(|milliseconds| Instant(Duration::from_millis(milliseconds))) {
         scheduler.record_queue_delay(now, Duration::from_millis(200));
         for (index, urgency) in [Urgency::Critical, Urgency::Foreground, Urgency::Background].into_iter().enumerate() {
-            if let Ok(byte_count) = scheduler.request_turn(now, create_request(urgency)) {
+            if let Ok(byte_count) = scheduler.request_turn(now, create_request(urgency), now) {
                 let turn = scheduler.start_turn(now, create_request(urgency), byte_count);
                 scheduler.finish_turn(now, turn);
                 turn_counts[index] += 1;
@@ -38,4 +38,17 @@ fn estimates_stay_finite_after_many_turns_that_take_no_time() {
 
     let turn = scheduler.start_turn(end_time, request, 1 << 20);
     assert!(scheduler.get_deadline(turn) - end_time < Duration::from_secs(10));
+}
+
+#[test]
+fn an_abandoned_store_after_a_stalled_turn_delays_others_briefly() {
+    let (mut scheduler, store) = (AirtimeScheduler::default(), create_request(Urgency::Background));
+    let [now, stall_end, retry_time] = [60, 61, 71].map(|seconds| Instant(Duration::from_secs(seconds)));
+    let turn = scheduler.start_turn(now, TurnRequest { reports_progress: true, ..store }, 4_096);
+    scheduler.record_progress(now, turn, 512);
+    scheduler.finish_turn(stall_end, turn);
+
+    scheduler.start_turn(stall_end, store, 256 << 10);
+
+    assert!(scheduler.request_turn(retry_time, store, retry_time).is_ok());
 }

@@ -1,0 +1,74 @@
+//! The one owner of the link's time. Every bulk transfer, in either direction, runs in a *turn* that it grants.
+//!
+//! The owner of a transfer calls [`Link::poll_grant`] until it gets a [`Grant`], and then [`Link::start_turn`]. It
+//! reports the turn's progress and end to [`Link::scheduler`].
+
+pub mod costs;
+#[cfg(any(test, feature = "simulation"))]
+pub mod link_model;
+mod queue;
+pub mod scheduler;
+
+use pallas_wire::airtime::{ByteCost, CostSample, SampleKind};
+use pallas_wire::stripe::HolderId;
+use pallas_wire::time::Instant;
+
+use self::costs::{LinkCosts, OUTLIER_RATIO};
+use self::queue::TransferQueue;
+pub use self::queue::{Class, Flow, Transfer};
+pub use self::scheduler::TurnId;
+use self::scheduler::{AirtimeScheduler, TurnRequest};
+
+/// The permission to start one turn at once.
+#[derive(Clone, Copy, Debug)]
+pub struct Grant {
+    pub max_bytes: u64,
+    /// What the bytes of the transfer's device cost.
+    pub cost: ByteCost,
+    /// With its inherited class.
+    transfer: Transfer,
+}
+
+#[derive(Default)]
+pub struct Link {
+    pub costs: LinkCosts,
+    pub scheduler: AirtimeScheduler,
+    queue: TransferQueue,
+}
+
+impl Link {
+    /// Submits `transfer` to the queue, or renews it there. Returns its grant, or the time at which to poll again.
+    /// A transfer that is not polled at that time leaves the queue.
+    pub fn poll_grant(&mut self, now: Instant, transfer: Transfer) -> Result<Grant, Instant> {
+        let (transfer, cost) = (self.queue.apply_inheritance(now, transfer), self.costs.get_cost(transfer.holder));
+        let earliest_time = self.queue.find_earliest_time(transfer.class);
+        let result = self.scheduler.request_turn(now, TurnRequest::new(transfer, cost), earliest_time);
+        match result {
+            Ok(_) => self.queue.remove_transfer(transfer),
+            Err(retry_time) => self.queue.submit_transfer(transfer, retry_time),
+        }
+        result.map(|max_bytes| Grant { max_bytes, cost, transfer })
+    }
+
+    /// Starts a turn of `byte_count` bytes. Its owner ends it with [`AirtimeScheduler::finish_turn`] or
+    /// [`AirtimeScheduler::cancel_turn`]. One that it abandons delays others only until its timeout.
+    pub fn start_turn(&mut self, now: Instant, grant: Grant, byte_count: u64) -> TurnId {
+        self.scheduler.start_turn(now, TurnRequest::new(grant.transfer, grant.cost), byte_count)
+    }
+
+    /// Raises the transfers of `flow` to `class` for a second. Work of `class` calls this while it waits for `flow`.
+    pub fn inherit_class(&mut self, now: Instant, flow: Flow, class: Class) {
+        self.queue.inherit_class(now, flow, class);
+    }
+
+    pub fn record_cost(&mut self, now: Instant, holder: HolderId, sample: CostSample) {
+        let previous_cost = self.costs.get_cost(holder);
+        if self.costs.record_sample(now, holder, sample) {
+            self.scheduler.forget_rates();
+        } else if self.costs.get_cost(holder).get_ratio(previous_cost) > OUTLIER_RATIO {
+            self.scheduler.record_slow_sender(holder);
+        } else if sample.kind == SampleKind::Long && sample.cost.get_ratio(previous_cost) <= OUTLIER_RATIO {
+            self.scheduler.confirm_rate(holder, self.costs.is_slow(holder));
+        }
+    }
+}
