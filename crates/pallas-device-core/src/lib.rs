@@ -36,7 +36,6 @@ mod upload;
 use pallas_codec::entry::{WriteId, WritePosition};
 use pallas_wire::client_message::SiteState;
 use pallas_wire::collection::ATTACHMENT_COLLECTION;
-use pallas_wire::compatibility::{Feature, Release};
 use pallas_wire::holder_message::HolderRequest;
 use pallas_wire::identity::Peer;
 use pallas_wire::ids::{ConnectionId, StoreId};
@@ -139,9 +138,6 @@ impl Device {
         }
         let server = self.acceptor.certified_server();
         if server != previous_server {
-            self.client.has_backlog_turns = self.acceptor.server_supports(Feature::BacklogTurns);
-            self.client.has_shared_positions = self.acceptor.server_supports(Feature::SharedPositions);
-            self.client.server_release = self.acceptor.get_server_release().unwrap_or(Release::CURRENT);
             self.client.replace_session(storage, server.map(|server| server.epoch))?;
             self.reported_space = None;
         }

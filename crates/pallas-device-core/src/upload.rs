@@ -25,13 +25,9 @@ enum Phase {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum TurnState {
-    /// The server is of release 0.2.
-    Unsupported,
     Idle,
     Requested,
-    Granted {
-        max_bytes: u32,
-    },
+    Granted { max_bytes: u32 },
 }
 
 #[derive(Debug)]
@@ -53,10 +49,10 @@ pub(super) struct Upload {
 }
 
 impl Upload {
-    pub fn new(outbox: &Outbox, inquiry_end_index: u64, has_turns: bool) -> Self {
+    pub fn new(outbox: &Outbox, inquiry_end_index: u64) -> Self {
         Self {
             phase: Phase::Ready,
-            turn: if has_turns { TurnState::Idle } else { TurnState::Unsupported },
+            turn: TurnState::Idle,
             early_offer: None,
             saved_end_index: outbox.indexes().start,
             inquiry_end_index,
@@ -117,7 +113,7 @@ impl Upload {
             }
             (_, TurnState::Requested) => Ok(None),
             (_, TurnState::Granted { max_bytes }) => self.create_turn(storage, outbox, max_bytes).map(Some),
-            (_, TurnState::Idle | TurnState::Unsupported) => self.create_offer(storage, outbox),
+            (_, TurnState::Idle) => self.create_offer(storage, outbox),
         }
     }
 

@@ -370,7 +370,7 @@ impl Dialer {
             BeaconAction::Ignore if is_silent => BeaconAction::SendKeepAlive,
             action => action,
         };
-        if action != BeaconAction::Ignore && packet.supports_admission {
+        if action != BeaconAction::Ignore {
             self.last_beacon = Some((address, packet.clone(), Instant::now()));
         }
         match action {
@@ -380,7 +380,7 @@ impl Dialer {
                 Ok(()) => {
                     // Handshakes that time out may be what congests the link, so their retries are spread further.
                     let backoff = (timeout - FIRST_CONNECT_TIMEOUT).mul_f64(rand::random());
-                    let needs_grant = packet.supports_admission && self.wake_time.elapsed() >= WAKE_DURATION;
+                    let needs_grant = self.wake_time.elapsed() >= WAKE_DURATION;
                     // The requests must be ahead of the grants, so that the link is never idle.
                     let delay = if needs_grant { dial_delay / 2 } else { dial_delay + backoff };
                     self.start_handshake(address, delay, needs_grant, timeout)

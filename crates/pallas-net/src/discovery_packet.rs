@@ -32,13 +32,11 @@ pub struct Packet {
     pub versions: RangeInclusive<u16>,
     /// Random at each start of the sender, so that a device notices a restart at an unchanged address.
     pub instance_id: u32,
-    /// Whether the sender knows dial requests. Release 0.2 omits this field.
-    pub supports_admission: bool,
 }
 
 impl Packet {
     pub fn new(kind: PacketKind, site_id: SiteId) -> Self {
-        Self { kind, site_id, versions: PROTOCOL_VERSIONS, instance_id: rand::random(), supports_admission: true }
+        Self { kind, site_id, versions: PROTOCOL_VERSIONS, instance_id: rand::random() }
     }
 
     pub fn encode(&self) -> Vec<u8> {
@@ -48,7 +46,8 @@ impl Packet {
         datagram.put_u16(*self.versions.start());
         datagram.put_u16(*self.versions.end());
         datagram.put_u32(self.instance_id);
-        datagram.put_u8(self.supports_admission.into());
+        // A device of release 0.4 sends dial requests only to a server that sets this flag.
+        datagram.put_u8(1);
         datagram
     }
 
@@ -60,7 +59,6 @@ impl Packet {
             site_id: SiteId(fields.try_get_u128().ok()?.to_be_bytes()),
             versions: fields.try_get_u16().ok()?..=fields.try_get_u16().ok()?,
             instance_id: fields.try_get_u32().ok()?,
-            supports_admission: fields.try_get_u8() == Ok(1),
         })
     }
 }
@@ -73,12 +71,8 @@ mod tests {
     fn decoder_rejects_truncation_and_ignores_appended_fields() {
         let packet = Packet { versions: 2..=5, ..Packet::new(PacketKind::Beacon, SiteId(*b"0123456789abcdef")) };
         let mut datagram = packet.encode();
-        let previous_size = datagram.len() - 1;
-        assert_eq!(
-            Packet::decode(&datagram[..previous_size]),
-            Some(Packet { supports_admission: false, ..packet.clone() })
-        );
-        assert!((0..previous_size).all(|length| Packet::decode(&datagram[..length]).is_none()));
+        let min_size = datagram.len() - 1;
+        assert!((0..min_size).all(|length| Packet::decode(&datagram[..length]).is_none()));
         datagram.push(7);
         assert_eq!(Packet::decode(&datagram), Some(packet));
     }

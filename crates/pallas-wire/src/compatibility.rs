@@ -19,6 +19,13 @@ pub enum Release {
 
 impl Release {
     pub const CURRENT: Self = Self::V0_5;
+    pub const OLDEST_SUPPORTED: Self = Self::V0_4;
+
+    /// Returns whether a node of this release may take part in a site. An older one only completes the handshake, so that
+    /// the status can name it.
+    pub fn is_supported(self) -> bool {
+        self >= Self::OLDEST_SUPPORTED
+    }
 
     pub fn iter_newest_first() -> impl Iterator<Item = Self> {
         <Self as strum::VariantArray>::VARIANTS.iter().rev().copied()

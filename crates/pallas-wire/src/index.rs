@@ -2,8 +2,6 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::compatibility::Release;
-
 /// The limit on the folded text of a word search, each of whose words is compared with every candidate.
 pub const MAX_SEARCH_BYTES: usize = 4096;
 
@@ -84,9 +82,4 @@ impl std::str::FromStr for IndexCursor {
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct IndexTerm(pub Vec<u8>);
 
-impl IndexDefinition {
-    /// Returns whether a server of `release` folds and splits the texts of this index differently.
-    pub fn has_other_terms_in(&self, release: Release) -> bool {
-        release == Release::V0_2 && self.text != TextMatching::Exact
-    }
-}
+impl IndexDefinition {}

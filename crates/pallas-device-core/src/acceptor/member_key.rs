@@ -2,11 +2,9 @@
 
 use pallas_codec::signing::SigningKey;
 use pallas_wire::acceptor_message::{AcceptorRequest, DeviceReport};
-use pallas_wire::compatibility::Feature;
 use pallas_wire::epoch_certificate::Claim;
-use pallas_wire::holder_message::HolderRequest;
 use pallas_wire::identity::MemberKeyProof;
-use pallas_wire::ids::{ConnectionId, Member};
+use pallas_wire::ids::Member;
 use pallas_wire::message::{DeviceMessage, ServerBody};
 
 use super::records::{MembershipRecord, PromiseRecord, Record};
@@ -46,54 +44,33 @@ pub(super) fn load_member_key(config: &AcceptorConfig, storage: &mut dyn Storage
 }
 
 impl Acceptor {
-    /// Returns this store as a server without [`Feature::MemberKeys`] identifies it.
-    pub(super) fn get_credential_member(&self) -> Member {
-        Member { device_key: self.config.signing_key.public_key(), ..self.member() }
-    }
-
-    /// Returns the key by which the server on `connection` identifies this store.
-    pub(super) fn get_signing_key(&self, connection: ConnectionId) -> &SigningKey {
-        let has_member_keys = self.sessions[&connection].peer.supports(Feature::MemberKeys);
-        if has_member_keys { &self.member_key } else { &self.config.signing_key }
-    }
-
-    pub(super) fn create_report_message(&self, connection: ConnectionId, report: DeviceReport) -> DeviceMessage {
-        let (signing_key, credential_key) = (self.get_signing_key(connection), self.config.signing_key.public_key());
-        if signing_key.public_key() == credential_key {
+    pub(super) fn create_report_message(&self, report: DeviceReport) -> DeviceMessage {
+        let credential_key = self.config.signing_key.public_key();
+        if self.member_key.public_key() == credential_key {
             DeviceMessage::Report(report)
         } else {
-            DeviceMessage::MemberReport(report, Box::new(MemberKeyProof::sign(signing_key, credential_key)))
+            DeviceMessage::MemberReport(report, Box::new(MemberKeyProof::sign(&self.member_key, credential_key)))
         }
     }
 
-    /// Takes the credential's key as the member key once a server of an older release relies on that one, as a voter or
-    /// for the data in `body`, or once another device has the member key. A member key that is still a voter stays,
-    /// because the quorum may need it, unless the original of this store goes on voting.
+    /// Takes the credential's key as the member key once another device has the member key. A member key that is still a
+    /// voter stays, because the quorum may need it, unless the original of this store goes on voting.
     pub(super) fn update_member_key(
         &mut self,
         storage: &mut dyn Storage,
-        connection: ConnectionId,
         body: &ServerBody,
     ) -> Result<(), StorageError> {
         self.is_member_key_shared |= matches!(body, ServerBody::Acceptor(AcceptorRequest::ReleaseMemberKey { .. }));
         let is_copy = matches!(body, ServerBody::Acceptor(AcceptorRequest::ReleaseMemberKey { is_copy: true }));
-        if self.member() == self.get_credential_member() || self.has_voter(self.member()) && !is_copy {
-            return Ok(());
-        }
-        let has_data = matches!(
-            body,
-            ServerBody::Acceptor(AcceptorRequest::Append { .. }) | ServerBody::Holder(HolderRequest::Store { .. })
-        );
-        let is_credential_relied_on = !self.sessions[&connection].peer.supports(Feature::MemberKeys)
-            && (has_data || self.has_voter(self.get_credential_member()));
-        if (is_credential_relied_on || self.is_member_key_shared)
+        if self.is_member_key_shared
+            && self.member_key.public_key() != self.config.signing_key.public_key()
+            && (is_copy || !self.is_voter())
             && try_store_row(storage, Table::ClientState, ROW_KEY, self.config.signing_key.get_seed())?
         {
             self.member_key = self.config.signing_key.clone();
             // A connection belongs to one member.
-            let outdated = self.sessions.extract_if(.., |_, session| session.peer.supports(Feature::MemberKeys));
-            self.closed_connections.extend(outdated.map(|(other, _)| other));
-            self.certified_server.take_if(|server| !self.sessions.contains_key(&server.connection));
+            self.closed_connections.extend(std::mem::take(&mut self.sessions).into_keys());
+            self.certified_server = None;
         }
         Ok(())
     }

@@ -16,7 +16,7 @@ use pallas_codec::signing::SigningKey;
 use pallas_wire::acceptor_message::{AcceptorRequest, AcceptorResponse, KnownEpochs, Refusal};
 use pallas_wire::airtime::LinkAdvice;
 use pallas_wire::client_message::ClientReply;
-use pallas_wire::compatibility::{Feature, Release};
+use pallas_wire::compatibility::Release;
 use pallas_wire::epoch_certificate::Claim;
 use pallas_wire::holder_message::{HolderRequest, HolderResponse};
 use pallas_wire::identity::{Peer, Site};
@@ -149,20 +149,11 @@ impl Acceptor {
     }
 
     pub fn is_voter(&self) -> bool {
-        self.has_voter(self.member()) || self.has_voter(self.get_credential_member())
-    }
-
-    fn has_voter(&self, member: Member) -> bool {
-        self.membership.as_ref().is_some_and(|membership| membership.is_voter(&member))
+        self.membership.as_ref().is_some_and(|membership| membership.is_voter(&self.member()))
     }
 
     pub fn certified_server(&self) -> Option<CertifiedServer> {
         self.certified_server
-    }
-
-    /// Returns whether the connection to the certified server has negotiated `feature`.
-    pub fn server_supports(&self, feature: Feature) -> bool {
-        self.get_server_release().is_some_and(|release| release.supports(feature))
     }
 
     /// Returns the release of the connection to the certified server.
@@ -234,7 +225,9 @@ impl Acceptor {
         connection: ConnectionId,
         message: ServerMessage,
     ) -> Result<Option<Delivery>, StorageError> {
-        let Some(session) = self.sessions.get_mut(&connection) else { return Ok(None) };
+        // The session of a server that is too old serves only to report that server (rule U1).
+        let session = self.sessions.get_mut(&connection).filter(|session| session.peer.release.is_supported());
+        let Some(session) = session else { return Ok(None) };
         if self.membership.as_ref().is_some_and(|membership| membership.revocations.is_revoked(&session.peer)) {
             self.certified_server.take_if(|server| server.connection == connection);
             self.refuse(connection, Refusal::RevokedServer);
@@ -244,7 +237,6 @@ impl Acceptor {
             ServerMessage::Probe(probe) => {
                 session.claim.candidate = probe.candidate;
                 if session.probed_at.replace(now).is_none()
-                    && session.peer.supports(Feature::RetainedValues)
                     && let Some(RetainedValue(value)) = &self.retained_value
                 {
                     self.messages.push_back((connection, DeviceMessage::RetainedValue(value.clone())));
@@ -257,7 +249,7 @@ impl Acceptor {
                     self.report_other_servers(server.connection, server.epoch);
                 }
                 let report = self.create_report(now, server_key, &probe);
-                self.messages.push_back((connection, self.create_report_message(connection, report)));
+                self.messages.push_back((connection, self.create_report_message(report)));
                 Ok(None)
             }
             ServerMessage::Prefetch(request) => Ok(Some(Delivery::Prefetch(connection, request))),
@@ -284,7 +276,7 @@ impl Acceptor {
             return Ok(None);
         }
         if claim == self.record.certified {
-            self.update_member_key(storage, connection, &body)?;
+            self.update_member_key(storage, &body)?;
             if !self.sessions.contains_key(&connection) {
                 return Ok(None);
             }

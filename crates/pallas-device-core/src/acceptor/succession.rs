@@ -5,7 +5,6 @@ use std::time::Duration;
 use pallas_codec::hash::Hash;
 use pallas_codec::signing::PublicKey;
 use pallas_wire::acceptor_message::{AcceptorResponse, DeviceReport, Probe, Refusal};
-use pallas_wire::compatibility::Feature;
 use pallas_wire::epoch_certificate::{AbridgedCertificate, Claim, EpochCertificate, EpochCertificateError, Promise};
 use pallas_wire::ids::{CandidateId, ConnectionId, Epoch};
 use pallas_wire::message::{DeviceBody, DeviceMessage};
@@ -92,9 +91,6 @@ impl Acceptor {
     /// A spare that is too old for the site stays connected but stops probing, so it is no standby (rule U2).
     pub(super) fn report_other_servers(&mut self, connection: ConnectionId, epoch: Epoch) {
         let server = &self.sessions[&connection].peer;
-        if !server.supports(Feature::ServerReleases) {
-            return;
-        }
         let others = self.iter_other_servers(connection).map(|session| &session.peer);
         let others = others.filter(|other| self.revocations().is_none_or(|revocations| !revocations.is_revoked(other)));
         let servers = Vec::from_iter(others.map(|other| (other.name.clone(), other.release.min(server.release))));
@@ -108,7 +104,6 @@ impl Acceptor {
 
     pub(super) fn report_incompatible_servers(&mut self, connection: ConnectionId, epoch: Epoch) {
         if let Some(session) = self.sessions.get_mut(&connection)
-            && session.peer.supports(Feature::IncompatibleServers)
             && session.reported_incompatible_servers != self.incompatible_servers
         {
             session.reported_incompatible_servers.clone_from(&self.incompatible_servers);
@@ -132,8 +127,7 @@ impl Acceptor {
         if claim != self.record.promised {
             self.store_promise(storage, claim)?;
         }
-        let promise =
-            Promise::sign(self.get_signing_key(connection), self.record.store_id, claim, self.get_value_version());
+        let promise = Promise::sign(&self.member_key, self.record.store_id, claim, self.get_value_version());
         Ok(Some(AcceptorResponse::Promised(promise)))
     }
 

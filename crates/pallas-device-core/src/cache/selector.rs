@@ -6,7 +6,6 @@ use bytes::Bytes;
 use pallas_codec::entry::{Operation, RecordKey};
 use pallas_model::index::IndexEvaluation;
 use pallas_model::index::TermMatcher;
-use pallas_wire::compatibility::Release;
 use pallas_wire::identity::Access;
 use pallas_wire::index::{IndexCursor, IndexDefinition, IndexTerm};
 use pallas_wire::query::{QueryError, Selection, SortOrder};
@@ -42,11 +41,6 @@ impl Selector {
 
     pub fn index(&self) -> Option<&IndexDefinition> {
         if let Self::Index { definition, .. } = self { Some(definition) } else { None }
-    }
-
-    /// Returns whether a server of `release` may list a record under another term, or not at all.
-    pub fn has_other_terms_in(&self, release: Release) -> bool {
-        self.index().is_some_and(|definition| definition.has_other_terms_in(release))
     }
 
     pub fn create_key(&self, id: &str) -> RecordKey {

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use pallas_codec::entry::{RecordKey, WritePosition};
-use pallas_model::index::IndexEvaluation;
 use pallas_wire::compatibility::Release;
 use pallas_wire::index::IndexCursor;
 use pallas_wire::query::{Query, Selection, SortOrder};
@@ -17,6 +16,9 @@ use super::size_check::SizeCheck;
 use crate::{ClientError, ReadId};
 
 const PAGE_ITEM_COUNT: u32 = 256;
+
+/// The last release that changed which records an index query matches.
+pub(super) const TEXT_MATCHING_RELEASE: Release = Release::V0_4;
 
 /// While the site saves writes, a subscription polls. Each poll that finds nothing doubles the interval.
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -46,28 +48,15 @@ impl Slot {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Progress {
     pub selector: Selector,
-    /// The release of the servers that have selected the records (rule U3). `None` if the device ran an earlier release.
+    /// The release whose text matching has selected the records (rule U3). `None` if a device before 0.4 stored them.
     pub server_release: Option<Release>,
     pub phase: Phase,
 }
 
 impl Progress {
-    /// Returns whether the records have to be loaded again from a server of `release`.
-    pub fn needs_reload(&self, release: Release) -> bool {
-        self.selector.index().is_some() && self.server_release != Some(release)
-    }
-
-    /// Returns whether the subscription reads the updates of its whole collection, because the server would omit some.
-    pub fn follows_collection(&self) -> bool {
-        matches!(self.phase, Phase::CatchingUp { .. } | Phase::Following { .. })
-            && self.server_release.is_some_and(|release| self.selector.has_other_terms_in(release))
-    }
-
-    /// Returns whether the server reports no update of `entry`, because it cannot read an indexed text of it.
-    fn lacks_updates_of(&self, entry: &CacheEntry) -> bool {
-        self.server_release.is_some_and(|release| release < Release::V0_4)
-            && (self.selector.index().zip(entry.state.value()))
-                .is_some_and(|(definition, value)| definition.has_unpaired_surrogate(value))
+    /// Returns whether the records have to be loaded again, because another text matching has selected them.
+    pub fn needs_reload(&self) -> bool {
+        self.selector.index().is_some() && self.server_release != Some(TEXT_MATCHING_RELEASE)
     }
 }
 
@@ -149,7 +138,7 @@ impl Subscription {
 
     /// An entry that is older than the subscription's position cannot join it: no update would ever remove it.
     pub fn holds_entry(&self, slot: Slot, entry: &CacheEntry) -> bool {
-        let Some(progress @ Progress { selector, phase, .. }) = &self.progress else { return false };
+        let Some(Progress { selector, phase, .. }) = &self.progress else { return false };
         let position = match phase {
             Phase::Starting => return false,
             Phase::Loading { first_page, .. } => first_page.position,
@@ -157,7 +146,6 @@ impl Subscription {
         };
         (slot.is_in_mask(entry.subscription_mask) || entry.snapshot.position >= position)
             && selector.find_row(entry).is_some()
-            && !progress.lacks_updates_of(entry)
     }
 
     /// Adds what the subscription knows to an older `entry`. A record that it holds was current at its snapshot. Any other
@@ -193,10 +181,10 @@ impl Subscription {
     }
 
     /// Returns whether a read is due at [`Self::next_poll_time`].
-    pub fn needs_read(&self, saved_position: WritePosition, server_release: Release) -> bool {
+    pub fn needs_read(&self, saved_position: WritePosition) -> bool {
         self.read_id.is_none()
             && (self.get_complete_state().is_none_or(|(_, snapshot)| snapshot.position < saved_position)
-                || self.progress.as_ref().is_some_and(|progress| progress.needs_reload(server_release)))
+                || self.progress.as_ref().is_some_and(Progress::needs_reload))
     }
 
     /// Stops the subscription after its load number `failed_load_count` did not fit. It must hold no record.
@@ -220,13 +208,7 @@ impl Subscription {
             None | Some(Phase::Starting) => self.size_check.as_ref().and_then(|check| check.after.clone()),
             Some(Phase::Loading { after, .. }) => Some(after.clone()),
             Some(&Phase::CatchingUp { after, .. } | &Phase::Following { after, .. }) => {
-                let selection = match self.progress.as_ref().filter(|progress| progress.follows_collection()) {
-                    Some(Progress { selector, .. }) => {
-                        Selection::Prefix { collection: selector.collection().into(), prefix: String::new() }
-                    }
-                    None => self.selection.clone(),
-                };
-                return Query::Updates { selection, after, limit };
+                return Query::Updates { selection: self.selection.clone(), after, limit };
             }
         };
         match self.selection.clone() {

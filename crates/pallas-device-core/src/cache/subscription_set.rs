@@ -5,12 +5,11 @@ use std::collections::BTreeMap;
 use pallas_codec::entry::{LogEntry, Operation, RecordKey, WritePosition};
 use pallas_model::record::validate_collection;
 use pallas_wire::collection::{INDEX_COLLECTION, is_reserved_collection};
-use pallas_wire::compatibility::Release;
 use pallas_wire::query::{QueryResult, Selection};
 use pallas_wire::time::Instant;
 
 use super::format::load_progress_row;
-use super::subscription::{Phase, Progress};
+use super::subscription::{Phase, Progress, TEXT_MATCHING_RELEASE};
 use super::{
     Cache, CacheEntry, CachedState, PageRange, RecordWrite, Selector, Slot, Snapshot, Subscription, create_id_row,
 };
@@ -142,24 +141,26 @@ impl Cache {
         self.subscriptions.iter().find(|(_, subscription)| subscription.name == name).map(|(&slot, _)| slot)
     }
 
-    /// Starts the subscription anew unless it already has this `selector` and `server_release`.
+    /// Starts the subscription anew unless it has been loaded with this `selector` and the current text matching.
     /// Returns false if it cannot start yet.
     pub fn set_selector(
         &mut self,
         storage: &mut dyn Storage,
         slot: Slot,
         selector: Selector,
-        server_release: Release,
     ) -> Result<bool, StorageError> {
         if let Some(progress) = &self.subscriptions[&slot].progress {
-            if progress.selector == selector && !progress.needs_reload(server_release) {
+            if progress.selector == selector && !progress.needs_reload() {
                 return Ok(true);
             }
             self.release_entries(storage, slot)?;
         }
         let can_start = self.clear_slot_bits(storage, slot)?;
-        self.get_subscription_mut(slot).progress =
-            can_start.then_some(Progress { selector, server_release: Some(server_release), phase: Phase::Starting });
+        self.get_subscription_mut(slot).progress = can_start.then_some(Progress {
+            selector,
+            server_release: Some(TEXT_MATCHING_RELEASE),
+            phase: Phase::Starting,
+        });
         Ok(can_start)
     }
 

@@ -313,10 +313,6 @@ impl Client {
         if !records.unknown_keys.is_empty() {
             return Ok(Transition::fetch_keys(observation, records.unknown_keys));
         }
-        let output = match basis.range.selector.has_other_terms_in(self.server_release) {
-            true => self.view_legacy_page(storage, &basis, &observation, records)?,
-            false => self.view_page(storage, &basis, records)?,
-        };
-        Ok(Transition::Finish(Some(output)))
+        Ok(Transition::Finish(Some(self.view_page(storage, &basis, records)?)))
     }
 }

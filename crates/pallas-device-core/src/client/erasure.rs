@@ -4,9 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use pallas_codec::entry::{Operation, RecordKey, WritePosition};
-use pallas_wire::client_message::{ClientRequest, SiteNotice, SiteState};
+use pallas_wire::client_message::{SiteNotice, SiteState};
 use pallas_wire::collection::ERASURE_COLLECTION;
-use pallas_wire::compatibility::Release;
 use pallas_wire::erasure::{BranchPosition, ErasureMarker, compute_key_digest};
 use pallas_wire::query::{ChangeFilter, Query, QueryResult};
 use pallas_wire::time::Instant;
@@ -56,14 +55,9 @@ impl Client {
             && position < self.cache.erased_position.max(self.erasure_poll.provisional_position)
     }
 
-    /// Applies all markers again after an upgrade, once no write of release 0.2 is pending. The server would take the
-    /// request as evidence that such a write precedes them (rule E4).
+    /// Applies all markers again after an upgrade from a release before 0.4.
     pub(super) fn start_due_purge(&mut self, storage: &mut dyn Storage) -> Result<(), StorageError> {
-        if self.cache.needs_purge
-            && self.session.is_some()
-            && self.known_erasures.find_marker(self.outbox.pending_indexes().start).is_some()
-            && !self.reads.has_sent_read(Purpose::Erasures)
-        {
+        if self.cache.needs_purge && self.session.is_some() && !self.reads.has_sent_read(Purpose::Erasures) {
             self.erasure_poll = ErasurePoll::default();
             self.cache.start_purge(storage)?;
         }
@@ -94,22 +88,10 @@ impl Client {
                 provisional_position,
                 outdated_keys: std::mem::take(&mut self.erasure_poll.outdated_keys),
             };
-            self.report_legacy_write();
             let filter = ChangeFilter { collection: Some(ERASURE_COLLECTION.into()), ..ChangeFilter::default() };
             self.send_read(Query::Changes { filter, after, limit: PAGE_ITEM_COUNT }, Purpose::Erasures);
         }
         Some(self.erasure_poll.next_time)
-    }
-
-    /// Tells the server if a pending write is of release 0.2, so that it logs the request for markers (rule E4).
-    fn report_legacy_write(&mut self) {
-        if let Some(session) = self.session.as_mut().filter(|_| self.server_release >= Release::V0_4)
-            && let Some(index) = self.outbox.pending_indexes().next()
-            && self.known_erasures.find_marker(index).is_none()
-        {
-            let write_id = self.outbox.get_write_id(index);
-            session.requests.push(ClientRequest::KnownErasures { write_id, known: None });
-        }
     }
 
     /// Fetches the records of which a marker in `observation` outdates a copy. The page counts once there is none.
@@ -142,7 +124,7 @@ impl Client {
             keys.retain(|key| !hidden_keys.contains(key));
         }
         keys.extend(self.cache.find_keys(storage, |entry| {
-            // An index subscription on a server of 0.3 advances the snapshot of an erased copy.
+            // An index subscription before release 0.4 may have advanced the snapshot of an erased copy.
             let position = entry.snapshot.position.min(entry.state.version().unwrap_or(entry.snapshot.position));
             let is_erased_alone = entry.state.version().is_some_and(|version| erased_versions.contains(&version));
             entry.state.value().is_some() && (Some(position) < find_marker(&entry.key) || is_erased_alone)

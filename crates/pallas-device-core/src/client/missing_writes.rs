@@ -106,7 +106,6 @@ impl MissingWrites {
         now: Instant,
         storage: &mut dyn Storage,
         session: &mut Option<Session>,
-        has_salvage_checks: bool,
     ) -> Result<Option<Instant>, StorageError> {
         // The upload takes any answer for that of its own inquiry.
         let is_ready = |session: &&mut Session| session.is_serving() && !session.upload.is_inquiring();
@@ -126,7 +125,7 @@ impl MissingWrites {
             if self.progress.waited_seconds >= MAX_WAIT_SECONDS {
                 self.clear_writes(storage)?;
             } else if self.progress.waited_seconds.is_multiple_of(CHECK_INTERVAL_SECONDS) {
-                session.requests.extend(has_salvage_checks.then_some(ClientRequest::CheckSalvage));
+                session.requests.push(ClientRequest::CheckSalvage);
                 store_row(storage, Table::ClientState, ROW_KEY, &self.progress)?;
             }
         }

@@ -7,7 +7,6 @@ mod erasure;
 mod gaps;
 mod hidden_attachments;
 mod known_erasures;
-mod legacy_page;
 mod missing_writes;
 mod observation;
 mod output;
@@ -26,7 +25,6 @@ use std::collections::{BTreeMap, VecDeque};
 
 use pallas_codec::entry::WritePosition;
 use pallas_wire::client_message::{ClientReply, ClientRequest, NEXT_WRITE_PRODUCER, SiteState};
-use pallas_wire::compatibility::Release;
 use pallas_wire::identity::{Peer, RevocationList};
 use pallas_wire::ids::{Epoch, get_branch_tag};
 use pallas_wire::message::measure_client_bytes;
@@ -73,12 +71,6 @@ pub struct Client {
     is_last_write_too_large: bool,
     known_erasures: KnownErasures,
     erasure_poll: ErasurePoll,
-    /// Whether the server of the next session grants turns.
-    pub has_backlog_turns: bool,
-    /// Whether it answers [`ClientRequest::FindSharedPosition`] and [`ClientRequest::CheckSalvage`].
-    pub has_shared_positions: bool,
-    /// Its release, which decides how it matches text.
-    pub server_release: Release,
     pub watched_position: WritePosition,
     pub events: VecDeque<Event>,
     /// Computed by [`Self::collect_requests`].
@@ -108,9 +100,6 @@ impl Client {
             reads: Reads::default(),
             app_reads: BTreeMap::new(),
             subscription_reads: Vec::new(),
-            has_backlog_turns: false,
-            has_shared_positions: false,
-            server_release: Release::CURRENT,
             watched_position: WritePosition::default(),
             events: VecDeque::new(),
             next_deadline: None,
@@ -171,7 +160,7 @@ impl Client {
             self.missing_writes = MissingWrites::start_generation(storage, &self.outbox)?;
             self.overlay = Overlay::default();
         }
-        self.session = Some(Session::new(Upload::new(&self.outbox, self.offered_end_index, self.has_backlog_turns)));
+        self.session = Some(Session::new(Upload::new(&self.outbox, self.offered_end_index)));
         Ok(())
     }
 
@@ -199,7 +188,7 @@ impl Client {
                 };
                 let known = index.and_then(|index| self.known_erasures.find_marker(index));
                 session.requests.push(match known {
-                    Some(known) if self.has_shared_positions && get_branch_tag(known.branch) != 0 => {
+                    Some(known) if get_branch_tag(known.branch) != 0 => {
                         ClientRequest::TaggedKnownErasures { write_id, known }
                     }
                     _ => ClientRequest::KnownErasures { write_id, known: known.map(Into::into) },
@@ -273,8 +262,7 @@ impl Client {
         let release_deadline = self.release_sealed_writes(storage)?.then_some(now);
         self.start_due_purge(storage)?;
         let poll_deadline = self.poll_subscriptions(now, storage)?;
-        let inquiry_deadline =
-            self.missing_writes.poll_inquiry(now, storage, &mut self.session, self.has_shared_positions)?;
+        let inquiry_deadline = self.missing_writes.poll_inquiry(now, storage, &mut self.session)?;
         let is_serving = self.session.as_ref().is_some_and(Session::is_serving);
         let stall_deadline =
             self.progress.record_oldest_write(now, self.outbox.pending_indexes().next().filter(|_| is_serving));
@@ -297,8 +285,7 @@ impl Client {
         let Some(session) = &mut self.session else { return Ok(Vec::new()) };
         let is_upload_due = session.gate.get_next_exchange_time() <= now || session.upload.has_grant();
         if session.is_serving() {
-            let knows_versions = !self.has_shared_positions
-                || self.known_erasures.request_shared_positions(&mut self.outbox, &mut session.requests);
+            let knows_versions = self.known_erasures.request_shared_positions(&mut self.outbox, &mut session.requests);
             while knows_versions
                 && is_upload_due
                 && let Some(request) = session.upload.poll_request(storage, &self.outbox)?

@@ -23,10 +23,11 @@ impl Client {
             return Ok(None);
         }
         loop {
-            let outdated =
-                self.cache.subscriptions.iter().filter(|(_, subscription)| {
-                    subscription.needs_read(self.get_saved_position(), self.server_release)
-                });
+            let outdated = self
+                .cache
+                .subscriptions
+                .iter()
+                .filter(|(_, subscription)| subscription.needs_read(self.get_saved_position()));
             match outdated.map(|(&slot, subscription)| (subscription.next_poll_time, slot)).min() {
                 Some((poll_time, slot)) if poll_time <= now => self.poll_subscription(now, storage, slot)?,
                 next_poll => return Ok(next_poll.map(|(poll_time, _)| poll_time)),
@@ -47,7 +48,7 @@ impl Client {
         let selection = self.cache.subscriptions[&slot].selection.clone();
         match ClientError::split_storage_error(self.resolve_selection(storage, selection, false))? {
             Ok(selector) => {
-                if !self.cache.set_selector(storage, slot, selector, self.server_release)? {
+                if !self.cache.set_selector(storage, slot, selector)? {
                     return self.cache.record_failure(now, storage, slot, ClientError::StorageFull);
                 }
                 let read_id = self.send_read(self.cache.subscriptions[&slot].create_query(), Purpose::Subscription);
@@ -92,7 +93,7 @@ impl Client {
             return Ok(());
         };
         subscription.read_id = None;
-        let mut observation = match answer {
+        let observation = match answer {
             Err(error) => return self.cache.record_failure(now, storage, slot, error),
             Ok(None) => {
                 subscription.schedule_poll(now, false);
@@ -111,14 +112,6 @@ impl Client {
         }
         if let (Some(_), Some(Evidence::Page { range, .. })) = (&subscription.size_check, &observation.evidence) {
             return self.cache.measure_page(storage, slot, observation.entries.values(), range.last.clone());
-        }
-        if let Some(progress) = subscription.progress.clone().filter(|progress| progress.follows_collection()) {
-            // Of the other records, only those that the cache has need their update.
-            for (key, entry) in std::mem::take(&mut observation.entries) {
-                if progress.selector.find_row(&entry).is_some() || !self.cache.load_entry(storage, &key)?.is_empty() {
-                    observation.entries.insert(key, entry);
-                }
-            }
         }
         // The subscription keeps its older records until the outbox or another app has returned the space that it took.
         let is_complete = self.cache.subscriptions[&slot].get_complete_state().is_some();

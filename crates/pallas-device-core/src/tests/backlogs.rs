@@ -30,7 +30,6 @@ fn a_backlog_follows_its_first_write_in_turns_of_the_granted_size() {
         if is_log_lost {
             fixture.server = Default::default();
         }
-        fixture.client.has_backlog_turns = true;
         fixture.connect();
 
         let requests = fixture.take_requests();

@@ -25,7 +25,6 @@ fn run_for_seconds(fixture: &mut Fixture, seconds: u64) {
 
 fn connect_to_new_branch(fixture: &mut Fixture) {
     fixture.restart();
-    fixture.client.has_shared_positions = true;
     fixture.client.replace_session(&mut fixture.storage, Some(Epoch { generation: 1, number: 1 })).unwrap();
     fixture.send_notice();
     run_for_seconds(fixture, 30);
@@ -217,6 +216,8 @@ fn create_device_with_gap() -> Fixture {
     fixture.client.replace_session(&mut fixture.storage, Some(Epoch { generation: 1, number: 1 })).unwrap();
     fixture.notice.space = Some(SiteSpace { is_full: true, ..SiteSpace::default() });
     fixture.send_notice();
+    // The device inquires about its writes once it knows the shared position.
+    fixture.run_round_trip();
     fixture
 }
 

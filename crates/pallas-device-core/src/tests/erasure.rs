@@ -156,7 +156,7 @@ fn a_device_that_has_lost_its_record_of_known_erasures_reports_the_applied_ones(
 }
 
 #[test]
-fn known_erasures_of_release_0_3_are_migrated_and_only_a_server_of_0_4_receives_a_branch_tag() {
+fn known_erasures_of_release_0_3_are_migrated_and_later_ones_have_a_branch_tag() {
     let mut fixture = Fixture::create_offline();
     let old_write = fixture.submit_write("1", Put, json!({}));
     // Version 1, one entry, outbox index 0, branch 200 and position 5.
@@ -167,13 +167,11 @@ fn known_erasures_of_release_0_3_are_migrated_and_only_a_server_of_0_4_receives_
     let old_marker = BranchPosition { branch: 200, position: WritePosition(5) };
     let new_marker = BranchPosition { branch: epoch.branch(), position: WritePosition(9) };
 
-    for (has_shared_positions, write_id, expected) in [
-        (true, old_write, ClientRequest::KnownErasures { write_id: old_write, known: Some(old_marker.into()) }),
-        (true, next_write, ClientRequest::TaggedKnownErasures { write_id: next_write, known: new_marker }),
-        (false, next_write, ClientRequest::KnownErasures { write_id: next_write, known: Some(new_marker.into()) }),
+    for (write_id, expected) in [
+        (old_write, ClientRequest::KnownErasures { write_id: old_write, known: Some(old_marker.into()) }),
+        (next_write, ClientRequest::TaggedKnownErasures { write_id: next_write, known: new_marker }),
     ] {
         fixture.restart();
-        fixture.client.has_shared_positions = has_shared_positions;
         fixture.client.replace_session(&mut fixture.storage, Some(epoch)).unwrap();
         fixture.send_notice();
         fixture.deliver_reply(ClientReply::AskKnownErasures(write_id));

@@ -177,6 +177,11 @@ fn a_write_is_read_although_only_its_successor_was_salvaged() {
 fn a_write_that_a_full_site_cannot_save_delays_only_the_reads_of_its_record() {
     let mut fixture = create_gap();
     fixture.run_round_trip();
+    let [inquiry, ClientRequest::Offer { .. }] = &fixture.take_requests()[..] else {
+        panic!("expected an early offer")
+    };
+    let reply = fixture.server.create_reply(inquiry.clone()).unwrap();
+    fixture.deliver_reply(reply);
     assert!(matches!(fixture.take_requests()[..], [ClientRequest::Offer { .. }]));
     let changes = Query::Changes { filter: Default::default(), after: WritePosition(0), limit: 9 };
     let [unsaved, salvaged, unrelated] = ["a", "b", "c"].map(|id| Query::Get { key: create_key(id) });

@@ -41,7 +41,9 @@ fn a_backlog_is_offered_within_the_credit() {
         fixture.submit_write("a", Put, json!({"text": "x".repeat(size)}));
     }
     let requests = fixture.take_requests();
-    let [ClientRequest::Offer { writes, .. }] = &requests[..] else { panic!("{} requests", requests.len()) };
+    let [ClientRequest::Offer { writes, .. }, ClientRequest::RequestTurn { .. }] = &requests[..] else {
+        panic!("{} requests", requests.len())
+    };
     assert!(writes.iter().map(Write::size_bytes).sum::<usize>() <= CREDIT_BYTES as usize);
     assert_eq!(fixture.take_requests(), []);
     fixture.connect();

@@ -26,9 +26,6 @@ pub trait IndexEvaluation {
     /// Returns the distinct terms of the rows of the JSON object `record`, in ascending order.
     fn extract_terms(&self, record: &[u8]) -> Vec<IndexTerm>;
 
-    /// Returns whether an indexed text of `record` has an unpaired surrogate. Releases before 0.4 skip such a text.
-    fn has_unpaired_surrogate(&self, record: &[u8]) -> bool;
-
     /// Returns the one term under which a query lists `record`, or `None` if it does not match.
     fn find_matching_term(&self, record: &[u8], matcher: &TermMatcher) -> Option<IndexTerm>;
 
@@ -44,11 +41,6 @@ impl IndexEvaluation for IndexDefinition {
         terms.iter_mut().filter(|term| term.exceeds_row()).for_each(|term| *term = term.to_row_term());
         terms.dedup();
         terms
-    }
-
-    fn has_unpaired_surrogate(&self, record: &[u8]) -> bool {
-        let mut values = extraction::find_field_values(record, &self.field).into_iter().map(RawValue::get);
-        values.any(|json| json.starts_with('"') && serde_json::from_str::<String>(json).is_err())
     }
 
     fn find_matching_term(&self, record: &[u8], matcher: &TermMatcher) -> Option<IndexTerm> {

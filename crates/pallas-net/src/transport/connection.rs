@@ -13,7 +13,6 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
 
 use super::congestion::BurstAllowance;
 use super::dispersion::BurstMeter;
-use super::duplicate_filter::DuplicateFilter;
 use super::exchange::ExchangeFailure;
 
 /// The limit, for each direction of a connection, on the bytes of messages that are not yet delivered.
@@ -27,8 +26,8 @@ const MAX_STREAMS_PER_PRIORITY: usize = 128;
 /// Charged to the send queue for each message, which bounds the number of small messages too.
 const MESSAGE_OVERHEAD_BYTES: usize = 1024;
 
-/// Ends each stream, little-endian: how many streams earlier its message was first sent, or 0 for an original.
-type Trailer = u16;
+/// Ends each stream. A receiver ignores its value, but one of release 0.4 needs the zeros.
+const TRAILER: [u8; 2] = [0; 2];
 
 /// Why this side ends a connection.
 #[derive(Debug, thiserror::Error)]
@@ -139,7 +138,7 @@ async fn transmit_message(
 async fn write_stream(connection: &Connection, priority: Priority, bytes: &Bytes) -> std::io::Result<SendStream> {
     let mut stream = connection.open_uni().await?;
     stream.set_priority(-(priority as i32))?;
-    stream.write_all_chunks(&mut [bytes.clone(), Bytes::from_static(&[0; size_of::<Trailer>()])]).await?;
+    stream.write_all_chunks(&mut [bytes.clone(), Bytes::from_static(&TRAILER)]).await?;
     stream.finish()?;
     Ok(stream)
 }
@@ -149,31 +148,21 @@ pub fn receive_messages(
     connection: &Connection,
     budget: &Semaphore,
 ) -> impl stream::Stream<Item = Result<(Bytes, Option<CostSample>), ConnectionFailure>> {
-    let mut filter = DuplicateFilter::default();
     let meter = Arc::new(Mutex::new(BurstMeter::default()));
     stream::try_unfold(meter, move |meter| async move {
         Ok(Some((read_message(connection, connection.accept_uni().await?, budget, meter.clone()), meter)))
     })
     .try_buffer_unordered(MAX_STREAMS as usize)
-    .try_filter_map(move |ReceivedMessage { content, index, original_index }| {
-        future::ok(filter.record_message(index, original_index).then_some(content).flatten())
-    })
+    .try_filter_map(future::ok)
 }
 
-struct ReceivedMessage {
-    /// `None` if the sender has cancelled the message.
-    content: Option<(Bytes, Option<CostSample>)>,
-    index: u64,
-    original_index: u64,
-}
-
+/// Returns `None` if the sender has cancelled the message.
 async fn read_message(
     connection: &Connection,
     mut stream: RecvStream,
     budget: &Semaphore,
     meter: Arc<Mutex<BurstMeter>>,
-) -> Result<ReceivedMessage, ConnectionFailure> {
-    let index = stream.id().index();
+) -> Result<Option<(Bytes, Option<CostSample>)>, ConnectionFailure> {
     let (mut message, min_round_trip) = (Vec::new(), connection.min_rtt());
     loop {
         // Unordered reads return each packet when it arrives, even behind a lost one.
@@ -182,12 +171,12 @@ async fn read_message(
             Ok(None) => break,
             Err(quinn::ReadError::Reset(_)) => {
                 budget.add_permits(message.len());
-                return Ok(ReceivedMessage { content: None, index, original_index: index });
+                return Ok(None);
             }
             Err(error) => return Err(ConnectionFailure::Stream(error.into())),
         };
         let end_offset = chunk.offset + chunk.bytes.len() as u64;
-        if end_offset > (MAX_MESSAGE_BYTES + size_of::<Trailer>()) as u64 {
+        if end_offset > (MAX_MESSAGE_BYTES + TRAILER.len()) as u64 {
             return Err(ConnectionFailure::MessageTooLarge);
         }
         let added_bytes = (end_offset as usize).saturating_sub(message.len());
@@ -197,10 +186,7 @@ async fn read_message(
         message[chunk.offset as usize..end_offset as usize].copy_from_slice(&chunk.bytes);
     }
     budget.add_permits(message.len());
-    let (content, trailer) = message.split_last_chunk().ok_or(ConnectionFailure::InvalidTrailer)?;
-    let distance = Trailer::from_le_bytes(*trailer);
-    let original_index = index.checked_sub(distance.into()).ok_or(ConnectionFailure::InvalidTrailer)?;
-    message.truncate(content.len());
+    message.truncate(message.len().checked_sub(TRAILER.len()).ok_or(ConnectionFailure::InvalidTrailer)?);
     let cost_sample = meter.lock().finish_message(message.len() as u64);
-    Ok(ReceivedMessage { content: Some((message.into(), cost_sample)), index, original_index })
+    Ok(Some((message.into(), cost_sample)))
 }

@@ -10,7 +10,6 @@ use bytes::Bytes;
 use futures_util::TryStreamExt;
 use futures_util::future::join_all;
 use pallas_wire::airtime::{CostSample, LinkAdvice};
-use pallas_wire::compatibility::Feature;
 use pallas_wire::identity::{Peer, Role, Site};
 use pallas_wire::ids::ConnectionId;
 use pallas_wire::message::OutgoingMessage;
@@ -58,7 +57,7 @@ pub enum Event {
 struct OpenConnection {
     connection: Connection,
     queue: SendQueue,
-    exchange_queue: Option<Arc<ExchangeQueue>>,
+    exchange_queue: Arc<ExchangeQueue>,
     /// The newest sample that has not been taken.
     cost_sample: Option<CostSample>,
     /// The last liveness check at which [`MIN_TRANSFER_BYTES`] were unacknowledged.
@@ -113,10 +112,8 @@ impl ConnectionTable {
         let Some(peer) = super::tls::get_peer(&connection, &self.site) else { return };
         let id = ConnectionId(NEXT_CONNECTION_ID.fetch_add(1, Ordering::Relaxed));
         let (address, sends_keep_alives) = (connection.remote_address(), peer.role == Role::Server);
-        let exchange = match peer.supports(Feature::Exchange).then(|| Exchange::open(self.socket.clone(), &connection))
-        {
-            Some(None) => return connection.close(CLOSE_CODE, b""),
-            opened => opened.flatten(),
+        let Some(exchange) = Exchange::open(self.socket.clone(), &connection) else {
+            return connection.close(CLOSE_CODE, b"");
         };
         let (queue, transmitter) = connection::create_send_queue();
         let (_close_guard, close_request) = oneshot::channel();
@@ -125,13 +122,17 @@ impl ConnectionTable {
             OpenConnection {
                 connection: connection.clone(),
                 queue,
-                exchange_queue: exchange.as_ref().map(|exchange| exchange.queue.clone()),
+                exchange_queue: exchange.queue.clone(),
                 last_transfer_time: None,
                 cost_sample: None,
                 _close_guard,
             },
         );
-        self.record_connection();
+        if peer.release.is_supported() {
+            self.record_connection();
+        } else {
+            self.record_refusal(address, Refusal::OldRelease(peer.release));
+        }
         tracing::debug!(connection = id.0, %address, peer = %peer.name, "connected");
         self.emit_event(Event::Connected { id, peer: Box::new(peer), address }).await;
 
@@ -182,8 +183,7 @@ impl ConnectionTable {
         Ok(())
     }
 
-    async fn run_exchange(&self, id: ConnectionId, exchange: Option<Exchange>) -> Result<(), ConnectionFailure> {
-        let Some(mut exchange) = exchange else { return std::future::pending().await };
+    async fn run_exchange(&self, id: ConnectionId, mut exchange: Exchange) -> Result<(), ConnectionFailure> {
         loop {
             for bytes in exchange.run_step(&self.statistics, &self.queue_monitor).await? {
                 self.emit_message(id, bytes).await;
@@ -339,7 +339,7 @@ impl Endpoint {
 
     /// Queues `message` on the connection's exchange if that takes it, and otherwise like [`Self::send`].
     pub fn send_message(&self, id: ConnectionId, message: OutgoingMessage) {
-        let queue = self.0.table.connections.lock().get(&id).and_then(|open| open.exchange_queue.clone());
+        let queue = self.0.table.connections.lock().get(&id).map(|open| open.exchange_queue.clone());
         let result = match queue {
             Some(queue) => queue.try_push(message),
             None => Err(message),
@@ -412,16 +412,13 @@ impl Endpoint {
 
     /// Returns the shortest recent round trip of the connection's exchange.
     pub fn get_recent_round_trip(&self, id: ConnectionId) -> Option<Duration> {
-        self.0.table.connections.lock().get(&id)?.exchange_queue.as_ref()?.get_recent_round_trip()
+        self.0.table.connections.lock().get(&id)?.exchange_queue.get_recent_round_trip()
     }
 
     pub fn get_min_round_trip(&self, id: ConnectionId) -> Option<Duration> {
         let connections = self.0.table.connections.lock();
         let OpenConnection { connection, exchange_queue, .. } = connections.get(&id)?;
-        exchange_queue
-            .as_ref()
-            .and_then(|queue| queue.min_round_trip.lock().get_minimum())
-            .or_else(|| Some(connection.min_rtt()))
+        exchange_queue.min_round_trip.lock().get_minimum().or_else(|| Some(connection.min_rtt()))
     }
 
     /// Discards the undelivered messages of connection `id` that have [`Priority::Cancellable`].

@@ -3,7 +3,6 @@
 mod congestion;
 mod connection;
 mod dispersion;
-mod duplicate_filter;
 mod endpoint;
 mod exchange;
 mod liveness;

@@ -2,6 +2,7 @@
 
 use std::ops::RangeInclusive;
 
+use pallas_wire::compatibility::Release;
 use quinn::{ConnectionError, TransportErrorCode};
 use rustls::AlertDescription;
 
@@ -19,6 +20,9 @@ pub enum Refusal {
     PeerTooOld(u16),
     #[error("the peer supports none of the protocol versions {PROTOCOL_VERSIONS:?}; upgrade the older node")]
     NoCommonVersion,
+    /// The connection stays open, but neither state machine uses it.
+    #[error("the peer runs release {0}, but this build needs {oldest} or later; upgrade the peer", oldest = Release::OLDEST_SUPPORTED)]
+    OldRelease(Release),
     #[error("authentication failed: one node's credential is not valid for the other's site, or has the wrong role")]
     Authentication,
 }

@@ -1,15 +1,18 @@
 //! Which erasures the device knew of when it accepted each write of its outbox (rule E4).
 
+mod legacy;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use pallas_codec::entry::WritePosition;
 use pallas_codec::versioned::{Format, migrate};
 use pallas_wire::client_message::ClientRequest;
-use pallas_wire::erasure::{BranchPosition, InformedWrites, UntaggedPosition};
+use pallas_wire::erasure::{BranchPosition, InformedWrites};
 use pallas_wire::ids::{BranchId, is_same_branch};
 use serde::{Deserialize, Serialize};
 
+use self::legacy::KnownErasuresV1;
 use crate::outbox::Outbox;
 use crate::rows::load_row_with;
 use crate::storage::{Storage, StorageError, Table};
@@ -21,14 +24,6 @@ const FORMAT: Format = Format::new("the known erasures of the device store", 2);
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct KnownErasures(BTreeMap<u64, BranchPosition>);
 
-type KnownErasuresV1 = BTreeMap<u64, UntaggedPosition>;
-
-impl From<KnownErasuresV1> for KnownErasures {
-    fn from(markers: KnownErasuresV1) -> Self {
-        Self(markers.into_iter().map(|(index, marker)| (index, marker.into())).collect())
-    }
-}
-
 impl KnownErasures {
     /// A damaged outbox may use indexes again. If the row is missing or damaged, the writes from now on know of the
     /// markers up to `applied_position`, which the cache has applied.
@@ -39,10 +34,14 @@ impl KnownErasures {
     ) -> Result<Self, StorageError> {
         let decode = |encoded: &[u8]| FORMAT.decode_migrating(encoded, &[migrate::<KnownErasuresV1, Self>]);
         let mut known = load_row_with(storage, Table::ClientState, ROW_KEY, decode)?.unwrap_or_default();
+        let mut is_changed = known.convert_legacy_writes(outbox, applied_position);
         let (next_index, newest) = (outbox.indexes().end, known.find_marker(u64::MAX));
         if newest.is_none() || !known.0.split_off(&next_index.saturating_add(1)).is_empty() {
             let applied = BranchPosition { branch: outbox.get_branch(), position: applied_position };
             known.0.insert(next_index, newest.unwrap_or(applied));
+            is_changed = true;
+        }
+        if is_changed {
             match known.store_markers(storage) {
                 Err(StorageError::Full) => {}
                 result => result?,
@@ -51,7 +50,7 @@ impl KnownErasures {
         Ok(known)
     }
 
-    /// Returns `None` for a write that release 0.2 has accepted, or that is older than damage to the row.
+    /// Returns `None` for a write that is older than damage to the row.
     pub fn find_marker(&self, outbox_index: u64) -> Option<BranchPosition> {
         self.0.range(..=outbox_index).next_back().map(|(_, &marker)| marker)
     }
