@@ -166,7 +166,7 @@ impl ExportCommand {
     ) -> Result<()> {
         let (groups, after) = (self.group_filters(scopes), self.get_start(snapshot));
         if after.0 > 0 {
-            write_part_header(&PartHeader::read(snapshot, scopes, &groups, after)?, output)?;
+            write_part_header(PartHeader::read(snapshot, scopes, &groups, after)?, output)?;
         }
         let mut part = PartVisitor::new(after, |item| {
             progress.inc(matches!(item, HistoryItem::Write(..)).into());

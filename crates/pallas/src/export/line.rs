@@ -109,8 +109,8 @@ impl<'a> ExportLine<'a> {
     }
 }
 
-pub fn write_part_header(header: &PartHeader, output: &mut impl Write) -> Result<()> {
-    write_context(HEADER_ID, header, output)
+pub fn write_part_header(header: PartHeader, output: &mut impl Write) -> Result<()> {
+    header.split_into_lines().iter().try_for_each(|line| write_context(HEADER_ID, line, output))
 }
 
 pub fn write_history_item(item: HistoryItem<'_>, output: &mut impl Write) -> Result<()> {

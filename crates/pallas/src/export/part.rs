@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, HashSet};
 
 use anyhow::Result;
+use itertools::Itertools;
 use pallas_codec::entry::{LogEntry, Operation, RecordKey, WritePosition};
 use pallas_wire::attachment::Attachment;
 use pallas_wire::collection::{CHUNK_COLLECTION, is_portable_collection, is_reserved_collection};
@@ -13,11 +14,11 @@ use super::list_chunk_keys;
 use super::snapshot::{Scope, Snapshot};
 use super::table::compute_record_digest;
 
-/// Bounds the length of the header after a bulk delete.
-const MAX_DELETION_COUNT: usize = 1000;
+/// Bounds the length of a header's line after a bulk delete.
+const MAX_DELETIONS_PER_LINE: usize = 1000;
 
-/// The first line of a part. It lets an import notice that writes before the part are missing.
-#[derive(Debug, Serialize, Deserialize)]
+/// The first lines of a part. It lets an import notice that writes before the part are missing.
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub struct PartHeader {
     pub after: WritePosition,
     pub predecessors: Vec<Predecessor>,
@@ -37,8 +38,7 @@ impl PartHeader {
         filter_groups: &[Vec<ChangeFilter>],
         after: WritePosition,
     ) -> Result<Self> {
-        let (predecessors, digests, erased_keys) = Default::default();
-        let mut header = Self { after, predecessors, digests, erased_keys };
+        let mut header = Self { after, ..Self::default() };
         for scope in scopes.iter().filter(|(collection, _)| !is_reserved_collection(collection)) {
             let mut digest = 0u32;
             snapshot.visit_records_as_of(std::slice::from_ref(scope), after, |_, record| {
@@ -52,6 +52,21 @@ impl PartHeader {
             header.add_erased_keys(snapshot, &filters[0])?;
         }
         Ok(header)
+    }
+
+    /// Returns this header without its deletions beyond one line's, followed by headers that have only those.
+    pub fn split_into_lines(mut self) -> Vec<Self> {
+        let mut continuations = Vec::new();
+        for predecessor in &mut self.predecessors {
+            let chunks = std::mem::take(&mut predecessor.deletions).into_iter().chunks(MAX_DELETIONS_PER_LINE);
+            let mut chunks = chunks.into_iter().map(BTreeMap::from_iter);
+            predecessor.deletions = chunks.next().unwrap_or_default();
+            continuations.extend(chunks.map(|deletions| {
+                let rest = Predecessor { collection: predecessor.collection.clone(), deletions, ..Default::default() };
+                Self { after: self.after, predecessors: vec![rest], ..Self::default() }
+            }));
+        }
+        std::iter::once(self).chain(continuations).collect()
     }
 
     /// An erased write reads as a deletion, so such a record has one on each side of position `after`.
@@ -109,7 +124,7 @@ impl Predecessor {
             for (position, operation, key) in last_writes {
                 self.position = self.position.max(position);
                 if operation == Operation::Delete {
-                    self.deletions.extend((self.deletions.len() < MAX_DELETION_COUNT).then_some((position, key)));
+                    self.deletions.insert(position, key);
                 } else if snapshot.read_version(&key, after)?.is_some() {
                     self.newest_version = position;
                     break;

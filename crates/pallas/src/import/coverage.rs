@@ -59,10 +59,8 @@ impl Coverage {
         let common_end = header.predecessors.iter().filter_map(|predecessor| self.get_end(predecessor)).max();
         let result = header.predecessors.iter().try_for_each(|predecessor| {
             let Some(end) = self.get_end(predecessor).or(common_end) else { return Ok(()) };
-            if end.is_history {
-                return check_continuity(predecessor.position, Some(end.position));
-            }
-            check_continuity(predecessor.newest_version, Some(end.position))?;
+            let expected = if end.is_history { predecessor.position } else { predecessor.newest_version };
+            check_continuity(expected, Some(end.position))?;
             predecessor.deletions.iter().try_for_each(|(&position, key)| check_continuity(position, get_position(key)))
         });
         let result = result.and_then(|()| self.check_digests(header));

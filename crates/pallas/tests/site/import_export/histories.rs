@@ -218,6 +218,39 @@ fn every_gap_after_records_or_in_one_of_several_collections_is_refused() {
 }
 
 #[test]
+fn a_gap_is_refused_however_many_deletions_end_it() {
+    let (site, primary, devices) = Site::start(7);
+    devices[0].save_write("PUT", "stock/deleted", &json!({}));
+    devices[0].save_write("PUT", "stock/kept", &json!({}));
+    let ids = Vec::from_iter((0..2400).map(|index| format!("temporary-{index}")));
+    let save_batches = |ids: &[String], change: Value| {
+        for ids in ids.chunks(600) {
+            let mut writes = vec![change.clone(); ids.len()];
+            writes.iter_mut().zip(ids).for_each(|(write, id)| write["id"] = json!(id));
+            let request = devices[0].build_request("POST", "/v1/batch?wait=saved").json(&json!({"writes": writes}));
+            request.send().unwrap().error_for_status().unwrap();
+        }
+        devices[0].save_write("DELETE", "barrier/1", &Value::Null);
+    };
+    let create_and_delete = |ids| {
+        save_batches(ids, json!({"collection": "stock", "op": "put", "value": {}}));
+        save_batches(ids, json!({"collection": "stock", "op": "delete"}));
+    };
+    let export = "export --data-dir primary --collection stock";
+    site.run_command(&format!("{export} -o early"));
+    create_and_delete(&ids[..1200]);
+    devices[0].save_write("DELETE", "stock/deleted", &Value::Null);
+    create_and_delete(&ids[1200..]);
+    site.run_command(&format!("{export} -o late"));
+    site.run_command(&format!("{export} --history -o history"));
+    site.run_command(&format!("{export} --history --after {} -o part", primary.get_status()["saved_position"]));
+
+    site.assert_command_fails("import --dry-run early part", "a part of the history is missing");
+    site.run_command("import --dry-run late part");
+    site.run_command("import --dry-run history part");
+}
+
+#[test]
 fn an_export_at_any_position_and_the_later_history_give_the_attachments_of_the_site() {
     let (site, primary, devices) = Site::start(7);
     let ids = ["restored", "deleted"];
