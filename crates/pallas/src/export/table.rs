@@ -2,7 +2,7 @@
 //!
 //! A cell holds a string as it is, and any other value as JSON. The last column lists the strings of its row that would
 //! otherwise be read back as JSON or as a missing member, the cells that would be taken for rounded numbers, and the
-//! patterns of the dates and codes that a spreadsheet would respell.
+//! patterns of the dates and codes that a spreadsheet would respell, and of the texts that look respelled already.
 
 use std::borrow::Cow;
 
@@ -18,6 +18,7 @@ use serde_json::value::RawValue;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::line::ExportLine;
+use crate::import::csv::respelling::has_spreadsheet_spelling;
 
 pub const KEY_COLUMNS: [&str; 2] = ["_collection", "_id"];
 const TEXT_COLUMN: &str = "_text";
@@ -52,9 +53,13 @@ impl Cells {
             if text.as_ref().is_some_and(|text| text.is_empty() || is_json(text) || is_spreadsheet_boolean(text)) {
                 cells.text_members.push(name.clone());
             }
-            let pattern_entry = text.as_ref().and_then(|text| format_pattern_entry(&format_column_name(&name), text));
-            cells.text_members.extend(pattern_entry);
-            cells.by_member.insert(name, text.map_or_else(|| json.get().to_owned(), |text| guard_text(&text)));
+            let column = format_column_name(&name);
+            cells.text_members.extend(text.as_ref().and_then(|text| format_pattern_entry(&column, text)));
+            let cell = text.map_or_else(|| json.get().to_owned(), |text| guard_text(&text));
+            if !is_json(&cell) && !is_spreadsheet_boolean(&cell) && has_spreadsheet_spelling(&cell) {
+                cells.text_members.push(format_spelling_entry(&column, &cell));
+            }
+            cells.by_member.insert(name, cell);
         }
         let all_cells = cells.by_member.values().chain([&record.id]);
         cells.text_members.extend(all_cells.filter(|cell| may_be_rounded(cell)).cloned());
@@ -177,6 +182,11 @@ fn format_pattern_entry(column: &str, text: &str) -> Option<String> {
     let is_code = || text.parse::<f64>().is_ok_and(|number| number.to_string().len() < text.len());
     let pattern = (starts_with_date(text) || is_code()).then(|| create_pattern(text))?;
     is_pattern(&pattern).then(|| format!("{column}={pattern}"))
+}
+
+/// Returns `COLUMN~PATTERN`, which states that the site itself has text in the form of `cell`, such as `1,234.50`.
+pub fn format_spelling_entry(column: &str, cell: &str) -> String {
+    format!("{column}~{}", cell.replace(char::is_alphanumeric, "#"))
 }
 
 /// The inverse of [`format_pattern_entry`].

@@ -593,15 +593,29 @@ fn an_id_that_spells_the_name_of_its_column_is_data() {
 }
 
 #[test]
-#[should_panic(expected = "open bug")]
-fn a_later_header_of_unknown_words_is_refused() {
-    let result = read_changes("t.csv", "id,age\n1,30\n2,41\nsku,litres\n3,70\n", "");
-    assert!(result.is_err(), "open bug: the second table is imported under the first one's names");
+fn a_row_of_unknown_words_that_interrupts_a_table_needs_the_header_line() {
+    for file in [
+        "id,age\n1,30\n2,41\nsku,litres\n3,70\n",
+        "id,titre\n1,30\n2,41\ncontrol,negative\n3,70\n",
+        "id,age,ward\nP1,30,a\nP2,41,b\nsku,colour\nx,red\n",
+        "id,ward\na,north\nb,south\n\nsku,litres\nx,70\n",
+    ] {
+        assert_refused("t.csv", file, "", "pass --header-line 1 if it is data");
+        assert_eq!(read_records("t.csv", file, "--header-line 1").len(), 4);
+    }
 }
 
 #[test]
-fn a_row_of_words_among_numbers_is_data() {
-    assert_eq!(read_records("t.csv", "id,titre\n1,30\n2,41\ncontrol,negative\n3,70\n", "").len(), 4);
+fn a_word_among_numbers_is_data_if_its_row_continues_the_table() {
+    for file in [
+        "id,titre\nP8,30\nP9,41\nP10,negative\nP11,70\n",
+        "id,ward,titre\na,north,30\nb,north,41\nc,north,negative\nd,south,70\n",
+        "id,titre\na,30\nb,41\nc,unknown\nd,70\n",
+        "id,titre\na,30\nb,41\nc,70\nd,negative\n",
+        "id,ward\na,north\nb,south\nc,east\nd,7\n",
+    ] {
+        assert_eq!(read_records("t.csv", file, "").len(), 4, "{file:?}");
+    }
 }
 
 #[test]
@@ -631,10 +645,20 @@ fn an_export_that_is_resaved_with_line_feeds_creates_no_respelled_date() {
 }
 
 #[test]
-#[should_panic(expected = "open bug")]
-fn a_resaved_export_of_release_0_3_creates_no_respelled_date() {
-    let result = read_changes("t.csv", "_collection,_id,born\nt,7,1/31/26\n", "");
-    assert!(result.is_err(), "open bug: a new record gets the respelled date");
+fn a_spelling_of_a_spreadsheet_is_text_only_if_the_export_wrote_it() {
+    for cell in ["1,234.50", "1.234,50", "(3.50)", "1/31/26", "31 Jan 2026", "True"] {
+        for header in ["_collection,_id,a\n", "_collection,_id,a\r\n"] {
+            let file = format!("{header}t,7,\"{cell}\"\n");
+            assert_refused("t.csv", &file, "", "pass --text \"a\"");
+            assert_eq!(read_records("t.csv", &file, "--text a"), [format!(r#"t/7 {{"a":"{cell}"}}"#)]);
+        }
+        let value = format!(r#"{{"a":"{cell}"}}"#);
+        assert_eq!(read_records("t.csv", export_table("7", &value), ""), [format!("t/7 {value}")]);
+    }
+    for (text, respelled) in [("1234.50", "\"1,234.50\""), ("31/01/2026", "1/31/26")] {
+        let export = String::from_utf8(export_table("7", &format!(r#"{{"a":"{text}"}}"#))).unwrap();
+        assert_refused("t.csv", &export.replace(text, respelled), "", "a spreadsheet may have changed");
+    }
 }
 
 #[test]

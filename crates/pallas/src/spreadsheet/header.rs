@@ -90,11 +90,6 @@ impl SampleRow {
 
     /// Returns whether the row has only names, one of them above a column that has only values in `later_rows`.
     fn has_name_above_values(&self, later_rows: &[&Self]) -> bool {
-        let is_name = |cell: &str| {
-            cell.contains(char::is_alphabetic)
-                && !cell.starts_with('#')
-                && !PLACEHOLDERS.contains(&&*cell.to_lowercase())
-        };
         let names_values = |index: usize| {
             let mut cells = later_rows.iter().filter_map(|row| row.get_filled_cell(index)).peekable();
             self.get_filled_cell(index).is_some_and(is_name) && cells.peek().is_some() && cells.all(is_value)
@@ -185,7 +180,13 @@ pub(super) fn has_mostly_common_names(row: &Row) -> bool {
     }
 }
 
-fn is_value(cell: &str) -> bool {
+/// Returns whether `cell` may be the name of a column.
+pub(super) fn is_name(cell: &str) -> bool {
+    cell.contains(char::is_alphabetic) && !cell.starts_with('#') && !PLACEHOLDERS.contains(&&*cell.to_lowercase())
+}
+
+/// Returns whether `cell` is a number or a date.
+pub(super) fn is_value(cell: &str) -> bool {
     cell.contains(|character: char| character.is_ascii_digit()) && !cell.contains(char::is_alphabetic)
 }
 

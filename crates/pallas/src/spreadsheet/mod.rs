@@ -6,6 +6,7 @@
 mod header;
 mod hxl;
 mod syntax;
+mod table_shape;
 
 use std::collections::{HashSet, VecDeque};
 use std::io::{self, BufReader, Cursor, Read};
@@ -20,6 +21,7 @@ use self::header::{
 pub use self::header::{find_column, is_common_name, is_reference_name, normalize_name};
 use self::hxl::is_tag_row;
 use self::syntax::SyntaxFilter;
+use self::table_shape::TableShape;
 
 const HEADER_SEARCH_BYTES: u64 = 1 << 20;
 /// Follows the last byte of the input, so it ends the last cell unless a line break does.
@@ -85,6 +87,7 @@ pub struct SpreadsheetReader<'a> {
     /// The column whose name the header of another table is likely to share, and its cell in the last data row.
     id_index: Option<usize>,
     previous_id: Option<String>,
+    shape: TableShape,
     /// Whether the columns show that a program has written the file as one table.
     pub is_single_table: bool,
     /// Whether the user has named the line of the header.
@@ -144,6 +147,7 @@ impl<'a> SpreadsheetReader<'a> {
             header_line: 0,
             id_index: is_reference_name(&header[0]).then_some(0).or_else(|| find_column(&header, &["id"])),
             previous_id: None,
+            shape: TableShape::default(),
             is_single_table: false,
             has_stated_header: false,
             columns: header,
@@ -262,7 +266,7 @@ impl<'a> SpreadsheetReader<'a> {
         let get_id = |index| row.cells.get(index).unwrap_or_default().trim();
         let has_id_name = |&index: &usize| normalize_name(get_id(index)) == normalize_name(&self.columns[index]);
         let Some(index) = self.id_index.filter(has_id_name) else {
-            return has_mostly_common_names(row) && self.is_above_value(row);
+            return has_mostly_common_names(row) && self.is_above_value(row) || self.interrupts_table(row);
         };
         // `ID` is also the code of a country. A table has at least one row before the next one starts.
         let is_like_ids = self
@@ -274,6 +278,11 @@ impl<'a> SpreadsheetReader<'a> {
             || get_id(index) == self.columns[index]
                 && self.columns.iter().zip(&row.cells).all(|(name, cell)| is_capitalized(name) == is_capitalized(cell));
         !is_like_ids || is_like_header || row.cells.iter().any(is_common_name) || self.is_above_value(row)
+    }
+
+    fn interrupts_table(&mut self, row: &Row) -> bool {
+        self.fill_lookahead(1);
+        matches!(self.lookahead.front(), Some(Ok(next_row)) if self.shape.is_interrupted_by(row, next_row))
     }
 
     fn is_above_value(&mut self, row: &Row) -> bool {
@@ -318,6 +327,7 @@ impl<'a> SpreadsheetReader<'a> {
             }
             row.cells.truncate(self.columns.len());
             row.cells.extend(std::iter::repeat_n("", self.columns.len() - row.cells.len()));
+            self.shape.add_row(&row);
             return Ok(Some(row));
         }
         Ok(None)

@@ -17,19 +17,18 @@ use pallas_codec::entry::RecordKey;
 use pallas_wire::collection::ATTACHMENT_COLLECTION;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 
-use self::cell_type::{
-    CellType, DateOrder, DecimalSeparator, has_local_date, is_scientific_notation, normalize_cell, normalize_text,
-};
+use self::cell_type::{CellType, DateOrder, DecimalSeparator, is_scientific_notation, normalize_cell, normalize_text};
 use self::footer::FooterDetector;
 use self::inference::TypeInference;
-use self::respelling::has_lost_pattern;
+use self::respelling::{has_lost_pattern, has_spreadsheet_spelling};
 use self::serial_dates::{DateSystem, refuse_year};
 use super::exported::convert_export_line;
 use super::input::{Input, Text};
 use super::{BadRow, ContentHash, DEFAULT_ID_FIELDS, ID_SEPARATOR, NumberedRows, Row, RowOptions};
 use crate::export::table::{
-    HISTORY_COLUMNS, KEY_COLUMNS, is_export_header, is_json, is_spreadsheet_boolean, join_members, may_be_rounded,
-    parse_column_name, parse_export_row, parse_history_row, parse_pattern_entry, parse_text_members,
+    HISTORY_COLUMNS, KEY_COLUMNS, format_spelling_entry, is_export_header, is_json, is_spreadsheet_boolean,
+    join_members, may_be_rounded, parse_column_name, parse_export_row, parse_history_row, parse_pattern_entry,
+    parse_text_members,
 };
 use crate::spreadsheet::{SpreadsheetError, SpreadsheetReader, normalize_name};
 
@@ -280,8 +279,8 @@ fn convert_serial_dates<'a>(
     }
 }
 
-/// Fails if a cell of an export may be a spreadsheet's spelling of another value. Unless the file `is_resaved`, only
-/// a rounded number, a boolean and a cell with a stated pattern count.
+/// Fails if a cell of an export may be a spreadsheet's spelling of another value. The export's own statement that it
+/// wrote such a cell counts unless the file `is_resaved`.
 fn check_export_row(
     header: &[String],
     cells: &csv::StringRecord,
@@ -294,24 +293,20 @@ fn check_export_row(
     for (index, (name, cell)) in
         header.iter().zip(cells).enumerate().filter(|(_, (name, _))| !is_text_column(name, options))
     {
-        let types = [
-            CellType::Boolean,
-            CellType::Number(DecimalSeparator::Point),
-            CellType::Number(DecimalSeparator::Comma),
-            CellType::Date(DateOrder::Dmy),
-            CellType::Date(DateOrder::Mdy),
-        ];
-        let mut values = types.into_iter().filter_map(|cell_type| cell_type.convert_cell(cell));
-        let is_exact = index < KEY_COLUMNS.len() || (!may_have_decimal_commas && is_json(cell));
-        let is_respelled = match index {
-            _ if patterns.get(&**name).is_some_and(|pattern| has_lost_pattern(cell, pattern)) => true,
-            _ if may_be_rounded(cell) => !text_members.contains(cell),
-            _ if is_resaved => {
-                is_scientific_notation(cell)
-                    || !is_exact && (has_local_date(cell) || values.any(|json| json.trim_matches('"') != cell.trim()))
-            }
-            0 | 1 => is_scientific_notation(cell),
-            _ => is_spreadsheet_boolean(cell) && !text_members.contains(&*parse_column_name(name)),
+        let is_exported_text = || {
+            let is_listed_boolean = is_spreadsheet_boolean(cell) && text_members.contains(&*parse_column_name(name));
+            is_listed_boolean || text_members.contains(&format_spelling_entry(name, cell))
+        };
+        let is_respelled = if patterns.get(&**name).is_some_and(|pattern| has_lost_pattern(cell, pattern)) {
+            true
+        } else if may_be_rounded(cell) {
+            !text_members.contains(cell)
+        } else if index < KEY_COLUMNS.len() {
+            is_scientific_notation(cell)
+        } else if is_json(cell) && !may_have_decimal_commas {
+            is_resaved && is_scientific_notation(cell)
+        } else {
+            has_spreadsheet_spelling(cell) && (is_resaved || !is_exported_text())
         };
         ensure!(
             !is_respelled,

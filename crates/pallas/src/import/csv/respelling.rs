@@ -10,7 +10,7 @@ use pallas_wire::query::{MAX_PAGE_ITEMS, Query, QueryResult};
 use pallas_wire::write::Change;
 use serde_json::value::RawValue;
 
-use super::cell_type::{CellType, DateOrder, DecimalSeparator, has_local_date};
+use super::cell_type::{CellType, DateOrder, DecimalSeparator, has_local_date, is_scientific_notation};
 use super::is_text_column;
 use crate::export::table::{KEY_COLUMNS, create_pattern, starts_with_date};
 use crate::import::RowOptions;
@@ -83,6 +83,19 @@ fn normalize_id(id: &str) -> Option<String> {
         return Some(format!("{fields:?}"));
     }
     id.parse::<f64>().ok().map(|number| number.to_string())
+}
+
+/// Returns whether a spreadsheet may write `cell` for a number, a date or a boolean that an export spells otherwise.
+pub fn has_spreadsheet_spelling(cell: &str) -> bool {
+    let types = [
+        CellType::Boolean,
+        CellType::Number(DecimalSeparator::Point),
+        CellType::Number(DecimalSeparator::Comma),
+        CellType::Date(DateOrder::Dmy),
+        CellType::Date(DateOrder::Mdy),
+    ];
+    let mut values = types.into_iter().filter_map(|cell_type| cell_type.convert_cell(cell));
+    is_scientific_notation(cell) || has_local_date(cell) || values.any(|json| json.trim_matches('"') != cell.trim())
 }
 
 /// Returns whether `cell` is a spreadsheet's spelling of a date or a code that was exported with `pattern`.
