@@ -21,6 +21,8 @@ pub struct BackupStatus {
     pub is_scheduled: bool,
     /// Whether `backup_dir` is on the file system of the data directory or of the operating system.
     pub is_on_server_disk: bool,
+    /// Whether `backup_dir` is on a tmpfs or a ramfs.
+    pub is_in_memory: bool,
     /// For how long the site has had no new backup that this server knows of. `None` if it never had one or a schedule.
     pub unprotected_seconds: Option<u64>,
     /// Whether the previous server had a `backup_dir`, and this one has neither that nor a later backup.
@@ -33,7 +35,11 @@ pub struct BackupStatus {
 
 impl BackupStatus {
     pub(crate) fn format_age(&self) -> String {
-        let location = if self.is_on_server_disk { ", on the server's own disk" } else { "" };
+        let location = match (self.is_in_memory, self.is_on_server_disk) {
+            (true, _) => ", in the server's memory, which a restart clears",
+            (false, true) => ", on the server's own disk",
+            (false, false) => "",
+        };
         self.age_seconds.map_or("none".to_owned(), |seconds| format!("{} ago{location}", format_duration(seconds)))
     }
 

@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use clap::Args;
+use clap::builder::{PathBufValueParser, TypedValueParser};
 use pallas_net::DataDirectory;
 use pallas_server::admin::AdminClient;
 use pallas_server::copy::CopyError;
@@ -20,7 +21,7 @@ pub struct BackupCommand {
     #[arg(long, value_name = "DIR", required_unless_present = "verify")]
     data_dir: Option<PathBuf>,
     /// Directory of the backup. Only what it lacks is written
-    #[arg(long, short, value_name = "DIR")]
+    #[arg(long, short, value_name = "DIR", value_parser = create_directory_parser())]
     output: PathBuf,
     /// Check every file of the backup, and fail if one is damaged. With --data-dir, check before and after the update
     #[arg(long)]
@@ -57,7 +58,9 @@ impl BackupCommand {
         if summary.earlier_state_count > 0 {
             eprintln!("{EARLIER_STATES_WARNING}");
         }
-        if summary.is_on_server_disk && self.data_dir.as_deref().is_some_and(DataDirectory::is_bound) {
+        if summary.is_in_memory {
+            eprintln!("warning: {} is in memory, which a restart clears; copy it to a disk", self.output.display());
+        } else if summary.is_on_server_disk && self.data_dir.as_deref().is_some_and(DataDirectory::is_bound) {
             eprintln!("warning: {} is on the server's own disk; copy it to another one", self.output.display());
         }
         if self.json {
@@ -73,6 +76,14 @@ impl BackupCommand {
         }
         Ok(())
     }
+}
+
+/// Parses the path of a backup. A URL such as `s3://bucket` would otherwise name the local directory `s3:`.
+pub(super) fn create_directory_parser() -> impl TypedValueParser<Value = PathBuf> {
+    PathBufValueParser::new().try_map(|path| {
+        let is_url = path.to_string_lossy().split_once("://").is_some_and(|(scheme, _)| !scheme.contains('/'));
+        if is_url { Err("expected the path of a directory, but got a URL") } else { Ok(path) }
+    })
 }
 
 fn write_backup(data_directory: &Path, output_directory: &Path) -> Result<BackupSummary> {

@@ -26,10 +26,10 @@ pub struct ServeCommand {
     #[arg(long, value_name = "DIR")]
     data_dir: PathBuf,
     /// Backup or copy of a server's data directory. A rebuild or a forced recovery takes what it can from it
-    #[arg(long, value_name = "DIR")]
+    #[arg(long, value_name = "DIR", value_parser = super::backup::create_directory_parser())]
     seed_dir: Option<PathBuf>,
     /// Keep a current backup in this directory, such as one on a USB disk. Its parent must exist
-    #[arg(long, value_name = "DIR")]
+    #[arg(long, value_name = "DIR", value_parser = super::backup::create_directory_parser())]
     backup_dir: Option<PathBuf>,
     /// During a rebuild, serve records before attachments are restored. Those answer `restoring` until then
     #[arg(long)]

@@ -38,6 +38,20 @@ fn start_site_with_photo(arguments: &str) -> (Site, Node, Vec<Node>) {
 }
 
 #[test]
+fn a_backup_warns_of_a_directory_in_memory_and_refuses_a_url() {
+    let (site, _primary, devices) = Site::start(7);
+    devices[0].save_write("PUT", "patients/1", &json!({}));
+    let directory = tempfile::tempdir_in("/dev/shm").unwrap();
+    let arguments = format!("backup --data-dir primary --output {}", directory.path().display());
+    let output = site.create_command(&arguments).output().unwrap();
+    assert!(output.status.success() && String::from_utf8_lossy(&output.stderr).contains("is in memory"), "{output:?}");
+
+    site.assert_command_fails("backup --data-dir primary --output s3://bucket/north", "but got a URL");
+    site.assert_command_fails("serve --data-dir spare --backup-dir s3://bucket/north", "but got a URL");
+    assert!(!site.get_path("s3:").exists());
+}
+
+#[test]
 fn an_unmounted_disk_is_reported_and_two_disks_can_be_swapped() {
     let (site, mut primary, devices) = Site::start_with_server_arguments(7, "--backup-dir usb/north");
     let swap_disks = |removed: &str, inserted: &str| {

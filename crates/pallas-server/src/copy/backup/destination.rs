@@ -44,6 +44,7 @@ pub(super) struct Destination {
     path: PathBuf,
     mount_point: PathBuf,
     pub is_on_server_disk: bool,
+    pub is_in_memory: bool,
 }
 
 impl Destination {
@@ -78,7 +79,7 @@ impl Destination {
         if is_unmounted {
             Err(CopyError::DiskNotMounted(path))
         } else {
-            Ok(Self { path, mount_point, is_on_server_disk })
+            Ok(Self { is_in_memory: is_memory_file_system(&mount_point), path, mount_point, is_on_server_disk })
         }
     }
 
@@ -129,6 +130,13 @@ fn find_mount_point(path: &Path) -> Option<PathBuf> {
     let existing = path.ancestors().find_map(|ancestor| ancestor.canonicalize().ok())?;
     let get_device = |path: &Path| Some(path.metadata().ok()?.dev());
     existing.ancestors().take_while(|ancestor| get_device(ancestor) == get_device(&existing)).last().map(Path::to_owned)
+}
+
+/// Returns whether the file system at `mount_point` loses its files at a restart.
+fn is_memory_file_system(mount_point: &Path) -> bool {
+    /// `TMPFS_MAGIC` and `RAMFS_MAGIC` of statfs(2).
+    const MEMORY_TYPES: [u32; 2] = [0x0102_1994, 0x8584_58f6];
+    rustix::fs::statfs(mount_point).is_ok_and(|status| MEMORY_TYPES.contains(&(status.f_type as u32)))
 }
 
 /// A failure is only logged, because the data directory of a stopped server may be read-only.

@@ -42,6 +42,8 @@ pub struct BackupSummary {
     pub is_partial_transfer: bool,
     /// Whether the update wrote to the file system of the data directory or of the operating system.
     pub is_on_server_disk: bool,
+    /// Whether the update wrote to a tmpfs or a ramfs.
+    pub is_in_memory: bool,
     /// The number of states from before a forced recovery that the backup keeps.
     pub earlier_state_count: usize,
 }

@@ -105,7 +105,8 @@ fn run_backups(source: &BackupSource, directory: &Path, status: &Weak<Mutex<Back
     while let Some(status) = status.upgrade() {
         let (written_bytes, error) = match writer.copy_running_server(&mut take_snapshot) {
             Ok(summary) => {
-                status.lock().is_on_server_disk = summary.is_on_server_disk;
+                let mut status = status.lock();
+                (status.is_on_server_disk, status.is_in_memory) = (summary.is_on_server_disk, summary.is_in_memory);
                 (summary.written_bytes, None)
             }
             // The server is still rebuilding, which the status reports by itself.

@@ -102,8 +102,13 @@ impl<'a> BackupWriter<'a> {
         result?;
         backup.require_same_directory()?;
         record_backup_time(self.data_directory, time);
-        let (written_bytes, is_on_server_disk) = (self.written_bytes, destination.is_on_server_disk);
-        Ok(BackupSummary { written_bytes, is_on_server_disk, earlier_state_count, ..BackupSummary::new(newest) })
+        Ok(BackupSummary {
+            written_bytes: self.written_bytes,
+            is_on_server_disk: destination.is_on_server_disk,
+            is_in_memory: destination.is_in_memory,
+            earlier_state_count,
+            ..BackupSummary::new(newest)
+        })
     }
 
     fn write_state(&mut self, backup: &mut BackupDirectory, snapshot: &CopySnapshot) -> Result<(), CopyError> {
