@@ -44,8 +44,17 @@ pub struct SiteRow {
     pub report: Option<SiteReport>,
 }
 
-/// Returns one row for each of `sites`, and for each other site in `reports`. A report is stale after `max_age`.
-pub fn build_table(sites: &[Site], reports: &[VerifiedReport], now: SystemTime, max_age: Duration) -> Vec<SiteRow> {
+/// The ages from which a site's newest report is stale.
+#[derive(Clone, Copy, Debug)]
+pub struct AgeLimits {
+    /// For any report.
+    pub max_age: Duration,
+    /// From the arrival of a report at the collector, which its server should have followed with others.
+    pub max_silence: Duration,
+}
+
+/// Returns one row for each of `sites`, and for each other site in `reports`.
+pub fn build_table(sites: &[Site], reports: &[VerifiedReport], now: SystemTime, limits: AgeLimits) -> Vec<SiteRow> {
     let now = convert_to_unix_time(now);
     let build_row = |site: &Site| {
         let reports = Vec::from_iter(reports.iter().filter(|verified| verified.site.id == site.id));
@@ -60,7 +69,7 @@ pub fn build_table(sites: &[Site], reports: &[VerifiedReport], now: SystemTime, 
         let mut row = SiteRow {
             stored_bytes,
             backup_age_seconds: backup_time.map(|time| now.saturating_sub(time)),
-            ..SiteRow::new(site, selected, backup_headline, now, max_age)
+            ..SiteRow::new(site, selected, backup_headline, now, limits)
         };
         let is_disputed = |verified: &&VerifiedReport| reports.iter().any(|other| other.lists_as_revoked(verified));
         let is_standby = |report: &SiteReport| report.state == ServerState::Standby && report.level < Level::Critical;
@@ -90,14 +99,16 @@ fn get_backup_time(verified: &VerifiedReport) -> Option<u64> {
     verified.estimate_time().checked_sub(verified.backup_age_seconds?)
 }
 
-/// Finds what the server of `selected` may not report itself, because it is of release 0.2 or its site has that format.
+/// Finds what only the reports of all the site's servers together show.
 fn assess_backups<'a>(
     selected: &VerifiedReport,
     reports: impl Iterator<Item = &'a VerifiedReport>,
 ) -> Option<Headline> {
     let newest = reports.max_by_key(|verified| get_backup_time(verified))?;
-    let age_seconds = selected.estimate_time().saturating_sub(get_backup_time(newest)?);
-    let has_taken_over = selected.report.state == ServerState::Serving && selected.report.epoch > newest.report.epoch;
+    let is_serving = selected.report.state == ServerState::Serving;
+    let Some(backup_time) = get_backup_time(newest) else { return is_serving.then_some(Headline::BackupMissing) };
+    let age_seconds = selected.estimate_time().saturating_sub(backup_time);
+    let has_taken_over = is_serving && selected.report.epoch > newest.report.epoch;
     if has_taken_over && selected.backup_age_seconds.is_none() {
         return Some(Headline::BackupStopped);
     }
@@ -110,17 +121,22 @@ impl SiteRow {
         verified: Option<&VerifiedReport>,
         backup_headline: Option<Headline>,
         now: u64,
-        max_age: Duration,
+        AgeLimits { max_age, max_silence }: AgeLimits,
     ) -> Self {
         let report = verified.map(|verified| verified.report.clone());
         let get_arrival_age = |verified: &VerifiedReport| now.saturating_sub(verified.arrival_time.as_secs());
         let age_seconds =
             verified.and_then(|verified| Some(verified.report.get_age(now)?.max(get_arrival_age(verified))));
+        let is_silent =
+            verified.is_some_and(|verified| verified.is_collected && get_arrival_age(verified) > max_silence.as_secs());
         let (mut level, mut summary, report_advice) = match (&report, age_seconds) {
             (None, _) => (Level::Warning, "No report.".to_owned(), Some(MISSING_REPORT_ADVICE)),
-            (Some(report), Some(age)) if age <= max_age.as_secs() => (report.level, report.headline.clone(), None),
+            (Some(report), Some(age)) if age <= max_age.as_secs() && !is_silent => {
+                (report.level, report.headline.clone(), None)
+            }
             (Some(report), age) => {
                 let (caveat, advice) = match age {
+                    _ if is_silent => ("Reports have stopped", MISSING_REPORT_ADVICE),
                     Some(_) => ("Stale report", MISSING_REPORT_ADVICE),
                     None => ("Report dated in the future", WRONG_CLOCK_ADVICE),
                 };
@@ -137,7 +153,8 @@ impl SiteRow {
         let cause =
             report.as_ref().filter(|report| report.is_isolated()).map(|_| "The server finds no device of the site.");
         let is_clock_suspect = age_seconds > Some(max_age.as_secs())
-            && verified.is_some_and(|verified| verified.is_collected && get_arrival_age(verified) <= max_age.as_secs());
+            && verified.is_some_and(|verified| verified.is_collected && get_arrival_age(verified) <= max_age.as_secs())
+            && !is_silent;
         let causes = is_clock_suspect.then_some(OLD_REPORT_ADVICE).into_iter().chain(cause);
         let advice = report_advice.into_iter().chain(causes).chain(Headline::list_actions(&summary)).collect();
         Self {
@@ -185,6 +202,7 @@ mod tests {
     use crate::server::ServerOverview;
 
     const NOW: u64 = 1_000_000;
+    const LIMITS: AgeLimits = AgeLimits { max_age: Duration::from_secs(3600), max_silence: Duration::from_secs(3000) };
 
     #[test]
     fn newest_epoch_represents_each_site_and_the_worst_site_comes_first() {
@@ -205,14 +223,14 @@ mod tests {
         ]
         .map(|(site_index, epoch, state, level, unix_time): (usize, _, _, _, _)| VerifiedReport {
             site: sites[site_index].clone(),
-            backup_age_seconds: None,
+            backup_age_seconds: Some(0),
             context: None,
             arrival_time: Duration::from_secs(unix_time.min(NOW)),
             is_collected: false,
             server: Peer::new(PublicKey::default(), "server", Role::Server),
             report: SiteReport { epoch, state, level, unix_time, connected_device_count: 3, ..template.clone() },
         });
-        let rows = build_table(&sites, &reports, now, Duration::from_secs(3600));
+        let rows = build_table(&sites, &reports, now, LIMITS);
         let actual: Vec<_> = rows.iter().map(|row| (row.site.as_str(), row.level, row.age_seconds)).collect();
         let expected = [
             ("blocked", Level::Critical, Some(60)),
@@ -243,7 +261,7 @@ mod tests {
 
     fn format_summary(reports: &[VerifiedReport]) -> String {
         let (site, now) = (create_report(ServerStatus::default(), 0, None).site, Duration::from_secs(NOW));
-        let rows = build_table(&[site], reports, SystemTime::UNIX_EPOCH + now, Duration::from_secs(3600));
+        let rows = build_table(&[site], reports, SystemTime::UNIX_EPOCH + now, LIMITS);
         let [.., summary] = rows[0].format_cells();
         summary
     }
@@ -264,6 +282,7 @@ mod tests {
             (vec![], "Call the site"),
             (vec![create(1, NOW - 7200, None)], "Call the site"),
             (vec![create(1, 2 * NOW, None)], "correct the server's clock"),
+            (vec![create(1, NOW, None)], "The site has no backup. Ask the site's administrator to set up"),
             (vec![create(1, NOW, Some(9 * 86_400))], "make a backup"),
             (vec![create(1, NOW - 60, Some(5)), create(2, NOW, None)], "Move the backup disk"),
         ] {
@@ -285,7 +304,8 @@ mod tests {
 
     /// Returns a collected report of process 0 of the server with the key `server_index`.
     fn collect_report(server_index: u8, state: ServerState, epoch: u64, age_seconds: u64) -> VerifiedReport {
-        let mut verified = create_report(ServerStatus { state, epoch, ..Default::default() }, NOW - age_seconds, None);
+        let mut verified =
+            create_report(ServerStatus { state, epoch, ..Default::default() }, NOW - age_seconds, Some(0));
         verified.report.level = if state == ServerState::Electing { Level::Critical } else { Level::Ok };
         verified.report.connected_device_count = 2;
         verified.server.key = PublicKey([server_index; 32]);
@@ -296,8 +316,7 @@ mod tests {
 
     fn get_level(reports: &[&VerifiedReport]) -> Level {
         let (reports, now) = (Vec::from_iter(reports.iter().copied().cloned()), Duration::from_secs(NOW));
-        build_table(&[reports[0].site.clone()], &reports, SystemTime::UNIX_EPOCH + now, Duration::from_secs(3600))[0]
-            .level
+        build_table(&[reports[0].site.clone()], &reports, SystemTime::UNIX_EPOCH + now, LIMITS)[0].level
     }
 
     #[test]
@@ -348,9 +367,19 @@ mod tests {
     }
 
     #[test]
+    fn a_site_is_not_ok_once_its_collected_reports_stop_or_if_it_has_no_backup() {
+        let [recent, silent] = [2900, 3100].map(|age_seconds| collect_report(1, ServerState::Serving, 1, age_seconds));
+        let carried = VerifiedReport { is_collected: false, ..silent.clone() };
+        let unprotected = VerifiedReport { backup_age_seconds: None, ..recent.clone() };
+        let levels = [&recent, &carried, &silent, &unprotected].map(|report| get_level(&[report]));
+        assert_eq!(levels, [Level::Ok, Level::Ok, Level::Warning, Level::Warning]);
+        assert!(format_summary(&[silent]).starts_with("Reports have stopped"));
+    }
+
+    #[test]
     fn a_site_that_the_fleet_directory_lacks_has_a_row() {
         let (report, now) = (collect_report(1, ServerState::Serving, 1, 0), Duration::from_secs(NOW));
-        let rows = build_table(&[], &[report], SystemTime::UNIX_EPOCH + now, Duration::from_secs(3600));
+        let rows = build_table(&[], &[report], SystemTime::UNIX_EPOCH + now, LIMITS);
         assert_eq!((&*rows[0].site, rows[0].level), ("north", Level::Warning));
     }
 

@@ -41,6 +41,7 @@ pub enum Headline {
     ReadinessUnknown,
     StorageLow,
     BackupFailing,
+    BackupMissing,
     BackupStale,
     BackupStopped,
     RestoringAttachments,
@@ -154,6 +155,9 @@ impl Headline {
             ),
             Self::BackupFailing => {
                 (Warning, "The backup is failing.", "Check that the backup disk is plugged in and has space.")
+            }
+            Self::BackupMissing => {
+                (Warning, "The site has no backup.", "Ask the site's administrator to set up backups on a USB disk.")
             }
             Self::BackupStale => {
                 (Warning, "The backup is out of date.", "Ask the site's administrator to make a backup.")

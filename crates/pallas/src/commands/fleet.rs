@@ -7,7 +7,7 @@ use std::time::SystemTime;
 use clap::{Args, Subcommand};
 use pallas_net::files;
 use pallas_net::fleet::{self, FleetDirectory};
-use pallas_status::fleet::{COLUMNS, SiteRow, build_table};
+use pallas_status::fleet::{AgeLimits, COLUMNS, SiteRow, build_table};
 
 use crate::reports;
 
@@ -46,6 +46,9 @@ pub struct StatusArguments {
     /// Age from which a report counts as stale
     #[arg(long, value_name = "DURATION", default_value = "2days")]
     max_age: humantime::Duration,
+    /// Time without a report after which a site that sends them to the collector is stale. It sends one every 15 minutes
+    #[arg(long, value_name = "DURATION", default_value = "50min")]
+    max_silence: humantime::Duration,
     /// Also write the table as an HTML page
     #[arg(long, value_name = "FILE")]
     html: Option<PathBuf>,
@@ -73,7 +76,8 @@ impl FleetCommand {
 fn print_fleet_status(arguments: StatusArguments) -> anyhow::Result<()> {
     let (fleet, now) = (FleetDirectory::open(&arguments.fleet_dir)?, SystemTime::now());
     let reports = reports::read_reports(&fleet, &arguments.reports)?;
-    let rows = build_table(&fleet.list_sites()?, &reports, now, arguments.max_age.into());
+    let limits = AgeLimits { max_age: arguments.max_age.into(), max_silence: arguments.max_silence.into() };
+    let rows = build_table(&fleet.list_sites()?, &reports, now, limits);
     if let Some(path) = &arguments.html {
         let page = pallas_status::page::render_fleet_page(&rows, &humantime::format_rfc3339_seconds(now).to_string());
         files::replace_file(path, page.as_bytes())?;
