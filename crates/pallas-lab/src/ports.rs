@@ -1,57 +1,66 @@
-//! Allocates fixed ports without clashes between the labs and tests that share a machine.
+//! Allocates fixed addresses without clashes between the labs and tests that share a machine.
 
-use std::fs::File;
-use std::net::{IpAddr, SocketAddr, TcpListener, UdpSocket};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
 use std::ops::Range;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result};
 
 /// Lies below the ephemeral range, which starts at 16384 on some systems, so that the kernel never assigns the port of
 /// a stopped node to another socket.
 const PORT_RANGE: Range<u16> = 8_500..16_384;
 const PORTS_PER_BLOCK: u16 = 4;
 
+/// Returns a loopback address whose whole port range is almost certainly unused. Only Linux has more than one.
+pub fn draw_loopback_ip() -> IpAddr {
+    if cfg!(target_os = "linux") {
+        let [second, third, fourth] = [(); 3].map(|()| rand::random_range(1..u8::MAX));
+        Ipv4Addr::new(127, second, third, fourth).into()
+    } else {
+        Ipv4Addr::LOCALHOST.into()
+    }
+}
+
 /// Hands out ports from blocks that it locks until it is dropped or its process ends.
+///
+/// The lock is a UDP socket on the block's first port. It thus has the scope of the ports themselves: one IP address,
+/// for all users and temporary directories.
 #[derive(Debug, Default)]
 pub struct PortAllocator {
     unused_ports: Range<u16>,
-    locks: Vec<File>,
+    locks: Vec<UdpSocket>,
 }
 
 impl PortAllocator {
-    /// Returns an address on `ip` whose port is free for both TCP and UDP.
+    /// Returns an address on `ip` whose port is free for both TCP and UDP. All calls must pass the same `ip`.
     pub fn allocate_address(&mut self, ip: IpAddr) -> Result<SocketAddr> {
         let is_free = |address: &SocketAddr| TcpListener::bind(address).is_ok() && UdpSocket::bind(address).is_ok();
         loop {
             if let Some(address) = self.unused_ports.by_ref().map(|port| SocketAddr::new(ip, port)).find(is_free) {
                 return Ok(address);
             }
-            self.lock_next_block()?;
+            self.lock_next_block(ip)?;
         }
     }
 
-    fn lock_next_block(&mut self) -> Result<()> {
-        let user_id = rustix::process::getuid().as_raw();
-        let directory = std::env::temp_dir().join(format!("pallas-lab-ports-{user_id}"));
-        std::fs::create_dir_all(&directory).with_context(|| format!("cannot create {}", directory.display()))?;
-        for first_port in (self.unused_ports.end.max(PORT_RANGE.start)..PORT_RANGE.end).step_by(PORTS_PER_BLOCK.into())
-        {
-            let path = directory.join(first_port.to_string());
-            let lock = File::create(&path).with_context(|| format!("cannot create {}", path.display()))?;
-            if lock.try_lock().is_ok() {
-                self.locks.push(lock);
-                self.unused_ports = first_port..first_port + PORTS_PER_BLOCK;
-                return Ok(());
-            }
-        }
-        bail!("no port in {PORT_RANGE:?} is free; run fewer nodes on this machine")
+    /// Blocks are taken in descending order, because other programs prefer the low ports of the range.
+    fn lock_next_block(&mut self, ip: IpAddr) -> Result<()> {
+        let end = if self.locks.is_empty() { PORT_RANGE.end } else { self.unused_ports.end - PORTS_PER_BLOCK };
+        let (first_port, lock) = (PORT_RANGE.start..end)
+            .step_by(PORTS_PER_BLOCK.into())
+            .rev()
+            .find_map(|port| Some((port, UdpSocket::bind((ip, port)).ok()?)))
+            .with_context(|| {
+                format!("no port in {PORT_RANGE:?} can be bound on {ip}; run fewer nodes on this machine")
+            })?;
+        self.locks.push(lock);
+        self.unused_ports = first_port + 1..first_port + PORTS_PER_BLOCK;
+        Ok(())
     }
 }
 
 #[cfg(test)]
 mod tests {
     use std::collections::HashSet;
-    use std::net::Ipv4Addr;
 
     use super::*;
 
@@ -61,5 +70,15 @@ mod tests {
         let addresses: HashSet<_> =
             (0..40).map(|index| allocators[index % 2].allocate_address(Ipv4Addr::LOCALHOST.into()).unwrap()).collect();
         assert_eq!(addresses.len(), 40);
+    }
+
+    #[cfg(target_os = "linux")]
+    #[test]
+    fn sites_on_their_own_loopback_addresses_do_not_compete_for_ports() {
+        let mut allocators = [PortAllocator::default(), PortAllocator::default()];
+        let [first, second] =
+            allocators.each_mut().map(|allocator| allocator.allocate_address(draw_loopback_ip()).unwrap());
+        assert_eq!(first.port(), second.port());
+        assert_ne!(first.ip(), second.ip());
     }
 }

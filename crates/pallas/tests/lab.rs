@@ -131,7 +131,9 @@ fn cached_preload_of_a_trace_file_is_reused() {
     second.wait_for_log_text("copying the preloaded site");
     let report = second.wait_for_clean_rebuild();
     assert_eq!(first.wait_for_clean_rebuild()["preloaded_writes"], report["preloaded_writes"]);
-    assert!(["time_to_search_s", "server_cpu_s"].iter().all(|field| report["rebuilds"][0][field].is_number()));
+    for field in ["time_to_search_s", "time_to_complete_copy_s", "longest_pause_ms", "server_cpu_s"] {
+        assert!(report["rebuilds"][0][field].is_number(), "{field}");
+    }
     assert!(fs::read_to_string(second.get_path("output/link-use.svg")).unwrap().contains("spare ready"));
 }
 

@@ -106,9 +106,9 @@ impl Link {
         self.relay.lock().medium.stations[device].rate = rate;
     }
 
-    /// Gives `device` a new address, as the servers see it. Packets to the old address are lost.
-    pub fn change_address(&self, device: usize) {
-        self.relay.lock().sockets.close_socket(SocketRole::Proxy(NodeId::Device(device)));
+    /// Gives `node` a new address, as the other nodes see it. Packets to the old address are lost.
+    pub fn change_address(&self, node: NodeId) {
+        self.relay.lock().sockets.close_socket(SocketRole::Proxy(node));
     }
 
     /// The relay stalls while the returned guard is held.

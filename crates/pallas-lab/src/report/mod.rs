@@ -181,6 +181,10 @@ pub struct RebuildReport {
     pub time_to_search_s: Option<f64>,
     /// When a sample of the history's attachments had been downloaded, which starts once the site is ready and drained.
     pub time_to_attachments_read_s: Option<f64>,
+    /// When the server served and had no attachment left to copy.
+    pub time_to_complete_copy_s: Option<f64>,
+    /// The longest time in which no write was saved, from serving to the end of the drain or of the run.
+    pub longest_pause_ms: Option<u64>,
     /// Counts from serving.
     pub time_to_drain_s: Option<f64>,
     #[serde(default)]

@@ -79,7 +79,8 @@ impl LiveRun {
         let _ = tokio::time::timeout(scenario.duration.0, self.apply_events()).await;
         let remaining_time = scenario.duration.0.saturating_sub(self.site.get_live_time());
         let timeout = scenario.settle_timeout.map_or(remaining_time, |timeout| timeout.0.min(remaining_time));
-        if tokio::time::timeout(timeout, self.wait_until_settled()).await.is_err() {
+        let deadline = tokio::time::Instant::now() + timeout;
+        if tokio::time::timeout_at(deadline, self.wait_until_settled()).await.is_err() {
             let clients = self.load.filter_clients(Device::is_connected);
             ensure!(
                 timeout == remaining_time && timeout < MIN_SETTLE_TIME,
@@ -89,8 +90,15 @@ impl LiveRun {
                 clients.iter().map(|client| client.count_unsettled_writes()).sum::<usize>(),
             );
             self.site.add_warning("the run reached its duration before the site had time to settle".to_owned());
+        } else if tokio::time::timeout_at(deadline, wait_until(|| self.has_all_times())).await.is_err() {
+            self.site.add_warning("the run ended before the serving server had a complete copy".to_owned());
         }
         Ok(())
+    }
+
+    fn has_all_times(&self) -> bool {
+        let rebuilds = self.rebuilds.lock();
+        rebuilds.iter().rfind(|rebuild| rebuild.server.is_serving()).is_none_or(|rebuild| rebuild.has_all_times())
     }
 
     async fn sample_link(&self) {

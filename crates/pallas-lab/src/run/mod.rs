@@ -126,6 +126,8 @@ async fn prepare_site(site: &Arc<Site>, options: &RunOptions) -> Result<(Preload
     // A power loss in the live phase does not reach back into the history.
     files::remove_directory(&site.directories.get_shim_directory())?;
     if let Some(entry) = entry {
+        // The cached devices redial the address of the preload in every later run, so no live site may keep it.
+        site.link.change_address(site.servers[0].node.id);
         block_in_place(|| entry.store_site(site, output_directory, &summary))?;
     }
     Ok((summary, reader))

@@ -81,22 +81,40 @@ impl Rebuild {
         self.report.lock().stored_bytes =
             self.server.get_observation().map(|observation| observation.archive.stored_bytes);
 
-        let measure_drain = async {
-            future::join_all(load.site.spec.scenario.devices.iter().enumerate().map(|(index, group)| async move {
-                wait_until_drained(load, &self.server, Some(index)).await;
-                self.report
-                    .lock()
-                    .time_to_drain_s_by_group
-                    .insert(group.group.clone(), serving_since.elapsed().as_secs_f64());
-            }))
-            .await;
-            self.report.lock().time_to_drain_s = Some(serving_since.elapsed().as_secs_f64());
-        };
+        tokio::join!(self.measure_service(load, preload, serving_since), self.measure_copy());
+    }
+
+    async fn measure_copy(&self) {
+        wait_until(|| self.server.get_observation().is_some_and(|status| status.has_complete_copy())).await;
+        self.report.lock().time_to_complete_copy_s = self.get_elapsed_seconds();
+    }
+
+    async fn measure_drain(&self, load: &Arc<Load>, serving_since: Instant) {
+        let groups = load.site.spec.scenario.devices.iter().enumerate().map(|(index, group)| async move {
+            wait_until_drained(load, &self.server, Some(index)).await;
+            let seconds = serving_since.elapsed().as_secs_f64();
+            self.report.lock().time_to_drain_s_by_group.insert(group.group.clone(), seconds);
+        });
+        let mut pauses = PauseTracker::new(serving_since, load.counters.lock().saved_writes);
+        let track_pauses = wait_until(|| {
+            let longest_pause = pauses.add_sample(Instant::now(), load.counters.lock().saved_writes);
+            self.report.lock().longest_pause_ms = Some(longest_pause.as_millis() as u64);
+            false
+        });
+        tokio::select! {
+            biased;
+            () = track_pauses => {}
+            _ = future::join_all(groups) => {}
+        }
+        self.report.lock().time_to_drain_s = Some(serving_since.elapsed().as_secs_f64());
+    }
+
+    async fn measure_service(&self, load: &Arc<Load>, preload: &PreloadSummary, serving_since: Instant) {
         let measure_readiness = async {
             self.measure_readiness(load, preload, serving_since).await;
             self.measure_cpu_time().await;
         };
-        tokio::join!(measure_drain, measure_readiness, self.measure_search(load, preload));
+        tokio::join!(self.measure_drain(load, serving_since), measure_readiness, self.measure_search(load, preload));
         read_own_writes(load);
         if !preload.attachments.is_empty() {
             preload.attachments.verify_downloads(&load.site, &self.server).await;
@@ -156,6 +174,32 @@ impl Rebuild {
     pub fn is_complete(&self) -> bool {
         self.is_complete.load(Ordering::Relaxed)
     }
+
+    /// Returns whether nothing is left to measure, including the work that may continue on a settled site.
+    pub fn has_all_times(&self) -> bool {
+        self.report.lock().time_to_complete_copy_s.is_some()
+    }
+}
+
+/// Finds the longest time in which a counter stood still, including a pause that has not ended.
+struct PauseTracker {
+    last_change_time: Instant,
+    count: u64,
+    longest_pause: Duration,
+}
+
+impl PauseTracker {
+    fn new(start: Instant, count: u64) -> Self {
+        Self { last_change_time: start, count, longest_pause: Duration::ZERO }
+    }
+
+    fn add_sample(&mut self, now: Instant, count: u64) -> Duration {
+        self.longest_pause = self.longest_pause.max(now - self.last_change_time);
+        if std::mem::replace(&mut self.count, count) != count {
+            self.last_change_time = now;
+        }
+        self.longest_pause
+    }
 }
 
 /// Waits until the writes that are now queued on the devices connected to `server` are saved, or their devices leave.
@@ -197,5 +241,19 @@ fn read_own_writes(load: &Arc<Load>) {
         for consistency in [Consistency::Confirmed, Consistency::Available] {
             load.spawn_read(client.device.clone(), key.clone(), consistency, None);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn longest_pause_includes_the_first_and_an_unfinished_one() {
+        let start = Instant::now();
+        let mut tracker = PauseTracker::new(start, 7);
+        let actual = [(2, 7), (3, 8), (4, 9), (6, 9), (9, 9)]
+            .map(|(seconds, count)| tracker.add_sample(start + Duration::from_secs(seconds), count).as_secs());
+        assert_eq!(actual, [2, 3, 3, 3, 5]);
     }
 }

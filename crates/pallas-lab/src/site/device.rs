@@ -182,7 +182,7 @@ impl Site {
             _ if device.get_settings().is_destroyed => {}
             DeviceAction::Connect => self.update_settings(device, |settings| settings.is_absent = false),
             DeviceAction::Disconnect => self.update_settings(device, |settings| settings.is_absent = true),
-            DeviceAction::ChangeAddress => self.link.change_address(device.number),
+            DeviceAction::ChangeAddress => self.link.change_address(node.id),
             DeviceAction::Configure { rate, online, offline } => {
                 self.update_settings(device, |settings| {
                     settings.bits_per_second = rate.map(|rate| rate.0).or(settings.bits_per_second);

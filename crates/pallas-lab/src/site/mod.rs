@@ -11,7 +11,7 @@ mod selection;
 mod server;
 mod tasks;
 
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
@@ -31,6 +31,7 @@ use crate::host::process::ProcessGroup;
 use crate::host::{HostConfig, NodeId, SiteDirectories};
 use crate::link::Link;
 use crate::polling::{POLL_PERIOD, require_within};
+use crate::ports::draw_loopback_ip;
 use crate::scenario::SiteSpec;
 use crate::shard::SiteLayout;
 use crate::shard::coordinator::Hosts;
@@ -92,7 +93,7 @@ impl Site {
         coordination: Option<Coordination>,
         observer: Arc<dyn Observer>,
     ) -> Result<Arc<Self>> {
-        let ip = coordination.map_or(Ipv4Addr::LOCALHOST.into(), |coordination| coordination.address.ip());
+        let ip = coordination.map_or_else(draw_loopback_ip, |coordination| coordination.address.ip());
         let server_names = spec.scenario.list_server_names();
         let layout =
             SiteLayout::new(coordination.map_or(1, |coordination| coordination.host_count), server_names.len());

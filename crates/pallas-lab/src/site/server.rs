@@ -45,6 +45,11 @@ impl Observation {
         self.status.state == ServerState::Serving && self.findings.first().is_some_and(|first| first["level"] == "ok")
     }
 
+    /// Returns whether the server serves, and has every stripe on its disk.
+    pub fn has_complete_copy(&self) -> bool {
+        self.status.state == ServerState::Serving && self.archive.details["deferred_attachments"].is_null()
+    }
+
     /// Returns how many devices could fail, if the status says that the site could rebuild.
     pub fn get_rebuild_margin(&self) -> Option<usize> {
         self.archive.details["readiness"]["now"]["margin"].as_u64().map(|margin| margin as usize)

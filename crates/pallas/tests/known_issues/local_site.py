@@ -1,6 +1,5 @@
 """Runs one site of `pallas` processes on loopback, through the documented interfaces only."""
 
-import fcntl
 import json
 import shutil
 import socket
@@ -19,24 +18,22 @@ if not __debug__:
     sys.exit("these checks use assert: unset PYTHONOPTIMIZE")
 
 OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-PORT_LOCK_DIRECTORY = Path(tempfile.gettempdir()) / "pallas-port-locks"
-PORT_LOCKS: list[object] = []
+PORT_LOCKS: list[socket.socket] = []
 
 
 def allocate_address(socket_type: int = socket.SOCK_STREAM) -> str:
-    """Return a free loopback address, locked against concurrent runs until this process exits."""
-    PORT_LOCK_DIRECTORY.mkdir(exist_ok=True)
-    for port in range(11000, 16000):
-        lock = open(PORT_LOCK_DIRECTORY / str(port), "w")
+    """Return a free loopback address. As in the lab, a UDP socket on the first of 4 ports locks them until exit."""
+    for lock_port in range(11000, 16000, 4):
+        lock = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
         with socket.socket(socket.AF_INET, socket_type) as probe:
             try:
-                fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
-                probe.bind(("127.0.0.1", port))
+                lock.bind(("127.0.0.1", lock_port))
+                probe.bind(("127.0.0.1", lock_port + 1))
             except OSError:
                 lock.close()
                 continue
         PORT_LOCKS.append(lock)
-        return f"127.0.0.1:{port}"
+        return f"127.0.0.1:{lock_port + 1}"
     raise RuntimeError("no free port in 11000..16000")
 
 
