@@ -16,6 +16,7 @@ use super::config::ArchiveConfig;
 use super::confirmation::Confirmations;
 use super::effect::{AdminError, AdminReply, ArchiveEffect, JobId, RequestId, Work, Workspace};
 use super::manifest::Manifest;
+use super::pull::StripeFetcher;
 use super::quarantine::Quarantine;
 use super::space::{Balances, SpaceLedger};
 use super::status::SpaceStatus;
@@ -37,6 +38,7 @@ pub(super) struct SharedState {
     pub deadline: Option<Instant>,
     pub last_error: Option<String>,
     pub tail: UnsealedTail,
+    pub fetcher: StripeFetcher,
     /// Until then the link is left to the outboxes.
     pub drained_at: Instant,
     /// From this time, the size of the tail may start a seal.
@@ -101,6 +103,7 @@ impl SharedState {
             deadline: None,
             last_error: None,
             tail: UnsealedTail::default(),
+            fetcher: StripeFetcher::default(),
             drained_at: Instant::default(),
             early_seal_time: Instant::default(),
             ledger: SpaceLedger::default(),

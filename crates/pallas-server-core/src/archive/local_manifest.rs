@@ -30,10 +30,9 @@ impl Manifest {
 impl Archive {
     /// Returns whether the disk has every required stripe of the committed manifest.
     pub fn has_all_stripes(&self) -> bool {
-        let has_deferred_stripes =
-            matches!(&self.phase, super::Phase::Serving(maintenance) if maintenance.has_deferred_stripes());
+        let has_remote_stripes = matches!(&self.phase, super::Phase::Serving(maintenance) if maintenance.stripe_states.count_remote_stripes() > 0);
         self.is_restored()
-            && !has_deferred_stripes
+            && !has_remote_stripes
             && self.manifest().is_some_and(|manifest| !manifest.has_unpublished_losses())
     }
 

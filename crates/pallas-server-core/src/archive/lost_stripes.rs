@@ -14,7 +14,7 @@ use pallas_wire::register::branch::LostStripes;
 use super::context::Context;
 use super::coverage::StripeShortfalls;
 use super::restore::Restore;
-use super::{Archive, Manifest, Phase, Segment};
+use super::{Archive, Manifest, Phase, RestorePolicy, Segment};
 use crate::membership::presence::Presence;
 
 /// The time that connected holders get to accept the new epoch's certificate, before a stripe is given up.
@@ -27,12 +27,12 @@ impl Archive {
 
     pub(crate) fn list_shortfalls(&self, presence: &Presence) -> StripeShortfalls {
         let Phase::Restoring(restore) = &self.phase else { return StripeShortfalls::default() };
-        restore.list_shortfalls(presence)
+        restore.list_shortfalls(&self.state.fetcher, presence)
     }
 
     /// Returns whether the restore can fetch nothing more until other devices connect.
     pub fn is_restore_blocked(&self) -> bool {
-        matches!(&self.phase, Phase::Restoring(restore) if restore.is_blocked())
+        matches!(&self.phase, Phase::Restoring(restore) if restore.is_blocked(&self.state.fetcher))
     }
 
     /// Returns whether the online devices cannot complete the root of the manifest.
@@ -48,7 +48,7 @@ impl Archive {
     /// As [`Self::list_blocked_stripes`], for the deferred attachments of a serving server.
     pub fn list_blocked_attachments(&self, presence: &Presence) -> LostStripes {
         let Phase::Serving(maintenance) = &self.phase else { return LostStripes::default() };
-        self.locate_stripes(&maintenance.list_blocked_attachments(presence))
+        self.locate_stripes(&maintenance.stripe_states.list_blocked_hashes(&self.state.fetcher, presence))
     }
 
     fn locate_stripes(&self, blocked: &BTreeSet<Hash>) -> LostStripes {
@@ -71,7 +71,7 @@ impl Archive {
     /// reach. Repair then places the history on the remaining devices at once, and outside its budget (rule C3).
     pub fn mark_absent_holders_lost(&mut self, presence: &mut Presence) {
         if let Phase::Restoring(restore) = &mut self.phase {
-            restore.skip_blocked_statistics(presence);
+            restore.skip_blocked_statistics(&self.state.fetcher, presence);
         }
         if self.list_stripe_margins(presence).into_iter().any(|margin| margin < 0) {
             presence.mark_offline_devices_lost();
@@ -86,14 +86,17 @@ impl Archive {
 
     fn list_blocked_hashes(&self, presence: &Presence) -> BTreeSet<Hash> {
         let Phase::Restoring(restore) = &self.phase else { return BTreeSet::new() };
-        restore.puller.list_shortfalls(presence).into_keys().collect()
+        self.state.fetcher.list_shortfalls(restore.job, presence).into_keys().collect()
     }
 }
 
 pub(super) fn skip_permitted_stripes(context: &mut Context, restore: &mut Restore, permitted: &BTreeSet<Hash>) {
+    if permitted.is_empty() {
+        return;
+    }
     // Only a stripe that the restore waits for can be given up.
-    restore.defers_attachments &= permitted.is_empty();
-    if !permitted.is_empty() && context.is_due(restore.started_at() + HOLDER_GRACE_PERIOD) {
+    restore.policy = RestorePolicy::Full;
+    if context.is_due(restore.started_at() + HOLDER_GRACE_PERIOD) {
         restore.skip_lost_stripes(context, permitted);
     }
 }

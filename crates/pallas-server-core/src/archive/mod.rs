@@ -44,7 +44,7 @@ pub use pallas_wire::status::archive as status;
 use pallas_wire::stripe::{ArchiveRoot, HolderId};
 use pallas_wire::time::Instant;
 
-pub use self::config::ArchiveConfig;
+pub use self::config::{ArchiveConfig, RestorePolicy};
 use self::context::{Context, SharedState, UnsealedTail};
 pub(crate) use self::coverage::{Shortfall, select_needed_holders};
 pub use self::effect::*;
@@ -80,6 +80,12 @@ enum Phase {
         retry_at: Instant,
     },
     Serving(Box<Maintenance>),
+}
+
+impl Phase {
+    fn start_restore(context: &mut Context, root: &ArchiveRoot) -> Self {
+        Self::Restoring(Box::new(Restore::start(context, root.manifest.clone(), RestorePurpose::Rebuild)))
+    }
 }
 
 pub struct Archive {
@@ -130,7 +136,8 @@ impl Archive {
         presence.start_observing(now);
         self.state.tail = UnsealedTail { saved: root.sealed, ..UnsealedTail::default() };
         (self.epoch, self.adopted_root) = (epoch, root);
-        self.start_restore(now, presence, link);
+        let context = &mut Context { config: &self.config, now, presence, link, state: &mut self.state };
+        self.phase = Phase::start_restore(context, &self.adopted_root);
     }
 
     /// The current epoch, or the last one.
@@ -144,7 +151,7 @@ impl Archive {
             maintenance.stop(&mut Context { config: &self.config, now, presence, link, state: &mut self.state });
         }
         self.permitted_losses.clear();
-        (self.restore_failure_count, self.salvager) = Default::default();
+        (self.restore_failure_count, self.salvager, self.state.fetcher) = Default::default();
         (self.state.space, self.state.ledger, self.state.confirmations) = Default::default();
         self.state.messages.clear();
         (self.state.erasure_writes, self.state.quarantine.has_erasures) = Default::default();
@@ -162,7 +169,8 @@ impl Archive {
 
     /// Returns the bytes of fragments that the running restore has pulled.
     pub(crate) fn get_received_bytes(&self) -> Option<u64> {
-        if let Phase::Restoring(restore) = &self.phase { Some(restore.puller.received_bytes()) } else { None }
+        let Phase::Restoring(restore) = &self.phase else { return None };
+        Some(self.state.fetcher.get_fetch(restore.job).received_bytes)
     }
 
     /// Returns the last error, once this epoch's restore or its seals have failed too often to try again.
@@ -180,8 +188,8 @@ impl Archive {
 
     /// Starts sealing and deletion. The epoch must have committed a value, and [`Self::is_restored`] must hold.
     pub fn on_serving(&mut self, now: Instant, presence: &mut Presence, link: &mut Link) {
-        if let Phase::Restoring(restore) = &self.phase {
-            self.restored_bytes = Some(self.candidate_bytes + restore.puller.received_bytes());
+        if let Some(received_bytes) = self.get_received_bytes() {
+            self.restored_bytes = Some(self.candidate_bytes + received_bytes);
         }
         let (epoch, root) = (self.epoch, self.adopted_root.clone());
         self.handle_input(now, presence, link, |context, phase| {
@@ -207,13 +215,11 @@ impl Archive {
         name: Arc<str>,
     ) {
         self.state.is_readiness_outdated = true;
-        self.salvager.iter_pullers().for_each(|puller| puller.on_online());
+        self.state.fetcher.on_online();
         self.handle_input(now, presence, link, |context, phase| {
             context.presence.set_online(now, member, name);
-            match phase {
-                Phase::Restoring(restore) => restore.puller.on_online(),
-                Phase::Serving(maintenance) => maintenance.on_online(context, context.presence.get_holder_id(member)),
-                Phase::Idle | Phase::RestoreFailed { .. } => {}
+            if let Phase::Serving(maintenance) = phase {
+                maintenance.on_online(context, context.presence.get_holder_id(member));
             }
         });
     }
@@ -268,11 +274,11 @@ impl Archive {
         let holder = presence.get_holder_id(member);
         presence.set_offline(now, holder);
         self.state.is_readiness_outdated = true;
-        self.salvager.iter_pullers().for_each(|puller| puller.on_offline(holder));
-        self.handle_input(now, presence, link, |_, phase| match phase {
-            Phase::Restoring(restore) => restore.puller.on_offline(holder),
-            Phase::Serving(maintenance) => maintenance.on_offline(holder),
-            Phase::Idle | Phase::RestoreFailed { .. } => {}
+        self.state.fetcher.on_offline(holder);
+        self.handle_input(now, presence, link, |_, phase| {
+            if let Phase::Serving(maintenance) = phase {
+                maintenance.on_offline(holder);
+            }
         });
     }
 
@@ -315,11 +321,9 @@ impl Archive {
     ) {
         let holder = presence.get_holder_id(member);
         if let HolderResponse::Data { request_id, data } = &response {
-            self.salvager
-                .iter_pullers()
-                .for_each(|puller| puller.on_data(now, &mut link.scheduler, holder, *request_id, data.as_ref()));
+            self.state.fetcher.on_data(now, &mut link.scheduler, holder, *request_id, data.as_ref());
         } else if let HolderResponse::Inventory { start, fragments, next, .. } = &response {
-            self.salvager.iter_pullers().for_each(|puller| puller.on_inventory(now, holder, *start, fragments, *next));
+            self.state.fetcher.on_inventory(now, holder, *start, fragments, *next);
             if self.state.quarantine.has_erasures {
                 self.state.quarantine.salvage_stripes =
                     self.salvager.list_source_stripes(&self.state.quarantine.branches);
@@ -335,12 +339,6 @@ impl Archive {
                     context.presence.set_tail_free_bytes(holder, tail_free_bytes);
                     context.presence.set_charging(holder, is_charging);
                 }
-                (Phase::Restoring(restore), HolderResponse::Data { request_id, data }) => {
-                    restore.puller.on_data(now, &mut context.link.scheduler, holder, request_id, data.as_ref());
-                }
-                (Phase::Restoring(restore), HolderResponse::Inventory { start, fragments, next, .. }) => {
-                    restore.puller.on_inventory(now, holder, start, &fragments, next);
-                }
                 (Phase::Serving(maintenance), response) => maintenance.on_response(context, holder, response),
                 _ => {}
             }
@@ -348,11 +346,14 @@ impl Archive {
     }
 
     pub fn on_event(&mut self, now: Instant, presence: &mut Presence, link: &mut Link, event: ArchiveEvent) {
+        if let ArchiveEvent::Finished { job, result: Ok(output) } = &event {
+            self.state.fetcher.on_finished(*job, output);
+        }
         let event = match event {
             ArchiveEvent::Finished { job, result } if self.salvager.owns_job(job) => {
                 let context = &mut Context { config: &self.config, now, presence, link, state: &mut self.state };
                 self.salvager.on_finished(context, job, result);
-                return self.salvager.run_due_work(context);
+                return self.on_timer(now, presence, link);
             }
             event => event,
         };
@@ -363,7 +364,9 @@ impl Archive {
                 if let Err(error) = restore.on_finished(context, result)
                     && !restore.is_complete()
                 {
-                    if matches!(error, WorkError::DiskFull(_)) && restore.has_safe_margin(context.presence) {
+                    if matches!(error, WorkError::DiskFull(_))
+                        && restore.has_safe_margin(&context.state.fetcher, context.presence)
+                    {
                         let stripes = restore.manifest.iter_stripes().map(|stripe| stripe.hash()).collect();
                         context.start_work(
                             job,
@@ -372,6 +375,7 @@ impl Archive {
                         );
                     }
                     context.record_error("restoring", error);
+                    context.state.fetcher.end_fetch(job);
                     *phase = Phase::RestoreFailed { retry_at: now + context.config.retry_delay };
                 }
             }
@@ -385,7 +389,7 @@ impl Archive {
             }
             (_, ArchiveEvent::Requested { request, .. }) => context.send_reply(request, Err(AdminError::NotServing)),
             (Phase::Serving(maintenance), ArchiveEvent::StripeNeeded(hash)) => {
-                maintenance.on_stripe_needed(context, hash)
+                maintenance.stripe_states.on_stripe_needed(context, &maintenance.manifest, hash)
             }
             (_, ArchiveEvent::Finished { .. } | ArchiveEvent::StripeNeeded(_)) => {}
         });
@@ -527,10 +531,11 @@ impl Archive {
     pub fn get_status(&self, now: Instant, presence: &Presence) -> ArchiveStatus {
         let mut status = match &self.phase {
             Phase::Idle | Phase::RestoreFailed { .. } => ArchiveStatus::default(),
-            Phase::Restoring(restore) => {
-                ArchiveStatus { restore: Some(restore.get_status(presence, now)), ..ArchiveStatus::default() }
-            }
-            Phase::Serving(maintenance) => maintenance.get_status(now, presence),
+            Phase::Restoring(restore) => ArchiveStatus {
+                restore: Some(restore.get_status(&self.state.fetcher, presence, now)),
+                ..ArchiveStatus::default()
+            },
+            Phase::Serving(maintenance) => maintenance.get_status(now, &self.state.fetcher, presence),
         };
         if let Some(manifest) = self.manifest() {
             status.stored_bytes = manifest.sum_stored_bytes(&manifest.segments);
@@ -576,12 +581,6 @@ impl Archive {
         matches!(&self.phase, Phase::Restoring(restore) if restore.has_statistics()) || self.is_restored()
     }
 
-    fn start_restore(&mut self, now: Instant, presence: &mut Presence, link: &mut Link) {
-        let context = &mut Context { config: &self.config, now, presence, link, state: &mut self.state };
-        let restore = Restore::start(context, self.adopted_root.manifest.clone(), RestorePurpose::Rebuild);
-        self.phase = Phase::Restoring(Box::new(restore));
-    }
-
     /// Applies one input at time `now`, then starts whatever has become possible and recomputes the deadline.
     fn handle_input(
         &mut self,
@@ -602,22 +601,25 @@ impl Archive {
             state: &mut self.state,
         };
         apply(context, &mut self.phase);
+        context.run_fetcher();
         self.salvager.run_due_work(context);
         match &mut self.phase {
             Phase::Idle => {}
             Phase::Restoring(restore) => {
-                restore.puller.send_requests(context);
-                restore.record_progress(now);
+                restore.record_progress(context);
                 lost_stripes::skip_permitted_stripes(context, restore, &self.permitted_losses);
                 restore.reread_blocked_stripes(context);
             }
             Phase::RestoreFailed { retry_at } => {
                 if context.is_due(*retry_at) {
                     self.restore_failure_count += 1;
-                    self.start_restore(now, presence, link);
+                    self.phase = Phase::start_restore(context, &self.adopted_root);
                 }
             }
             Phase::Serving(maintenance) => maintenance.run_due_work(context),
+        }
+        if context.state.fetcher.has_new_stripes() {
+            context.run_fetcher();
         }
     }
 }

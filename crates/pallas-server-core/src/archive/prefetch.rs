@@ -13,11 +13,12 @@ use pallas_wire::stripe::{ArchiveRoot, HolderId, Stripe};
 use pallas_wire::time::Instant;
 
 use super::MAX_RESTORE_FAILURES;
-use super::config::ArchiveConfig;
+use super::config::{ArchiveConfig, RestorePolicy};
 use super::context::{Context, SharedState};
 use super::coverage::StripeShortfalls;
 use super::effect::{ArchiveEffect, JobId, Work, WorkError, WorkOutput, Workspace};
 use super::local_manifest::StripeList;
+use super::pull::StripeFetcher;
 use super::restore::{Restore, RestorePurpose};
 use super::status::PrefetchStatus;
 use crate::link::Link;
@@ -95,9 +96,7 @@ impl Prefetcher {
 
     pub fn on_online(&mut self, now: Instant, member: Member, name: Arc<str>) {
         self.presence.set_online(now, member, name);
-        if let Some(pass) = &mut self.pass {
-            pass.restore.puller.on_online();
-        }
+        self.state.fetcher.on_online();
     }
 
     /// Makes `member` the holder of the fragments of `original`, which it was before its store was damaged.
@@ -111,9 +110,7 @@ impl Prefetcher {
     pub fn on_offline(&mut self, now: Instant, member: Member) {
         let holder = self.presence.get_holder_id(member);
         self.presence.set_offline(now, holder);
-        if let Some(pass) = &mut self.pass {
-            pass.restore.puller.on_offline(holder);
-        }
+        self.state.fetcher.on_offline(holder);
     }
 
     pub fn record_link_cost(&mut self, now: Instant, holder: HolderId, sample: CostSample) {
@@ -127,15 +124,18 @@ impl Prefetcher {
     }
 
     pub fn on_data(&mut self, now: Instant, member: Member, request_id: u64, data: Option<&Bytes>) {
-        if let Some(pass) = &mut self.pass {
+        if self.is_active() {
             let pulled_bytes = if self.is_standby { &mut self.standby_bytes } else { &mut self.candidate_bytes };
             *pulled_bytes += data.map_or(0, |data| data.len() as u64);
             let holder = self.presence.get_holder_id(member);
-            pass.restore.puller.on_data(now, &mut self.link.scheduler, holder, request_id, data);
+            self.state.fetcher.on_data(now, &mut self.link.scheduler, holder, request_id, data);
         }
     }
 
     pub fn on_finished(&mut self, now: Instant, job: JobId, result: Result<WorkOutput, WorkError>) {
+        if let Ok(output) = &result {
+            self.state.fetcher.on_finished(job, output);
+        }
         let context = &mut Context {
             config: &self.config,
             now,
@@ -168,7 +168,7 @@ impl Prefetcher {
 
     /// What the pass has written to disk stays.
     pub fn abandon_pass(&mut self) {
-        (self.pass, self.state.deadline) = (None, None);
+        (self.pass, self.state.deadline, self.state.fetcher) = Default::default();
         self.state.messages.clear();
     }
 
@@ -184,14 +184,18 @@ impl Prefetcher {
         context.state.deadline = None;
         let is_outdated = |root: &ArchiveRoot| get_manifest_hash(root) != get_manifest_hash(newest_root);
         // The devices delete the stripes that only an outdated root lists.
-        self.pass.take_if(|pass| pass.restore.is_blocked() && is_outdated(&pass.root));
+        self.pass.take_if(|pass| pass.restore.is_blocked(&context.state.fetcher) && is_outdated(&pass.root));
         let mut finished_pass = self.pass.take_if(|Pass { restore, .. }| {
-            restore.is_complete() && (restore.has_statistics() || restore.puller.is_blocked())
+            restore.is_complete()
+                && (restore.has_statistics() || context.state.fetcher.get_fetch(restore.job).is_blocked())
         });
+        if self.pass.is_none() {
+            context.state.fetcher = StripeFetcher::default();
+        }
         if finished_pass.is_some() {
             self.failure_count = 0;
         }
-        if let Some(pass) = finished_pass.take_if(|pass| !pass.restore.deferred_stripes.is_empty()) {
+        if let Some(pass) = finished_pass.take_if(|pass| !pass.restore.remote_stripes.is_empty()) {
             self.deferred_root = Some(pass.root);
         } else if let Some(Pass { restore, root }) = finished_pass {
             RareState::StripesPrefetched.record();
@@ -204,19 +208,17 @@ impl Prefetcher {
             }
         }
         // A candidate's prefetch is the start of its rebuild. A standby has the time to fetch attachments too.
-        let defers_attachments = context.config.defers_attachments && !self.is_standby;
+        let policy = if self.is_standby { RestorePolicy::Full } else { context.config.restore_policy };
         let needs_pass = is_outdated(&self.prefetched_root)
-            && (!defers_attachments || self.deferred_root.as_ref().is_none_or(is_outdated));
+            && (policy == RestorePolicy::Full || self.deferred_root.as_ref().is_none_or(is_outdated));
         if self.pass.is_none() && needs_pass && context.is_due(self.next_pass_at) {
             let purpose = RestorePurpose::Prefetch { skipped_stripes: self.prefetched_stripes.required.clone() };
             let mut restore = Restore::start(context, newest_root.manifest.clone(), purpose);
-            restore.defers_attachments = defers_attachments;
+            restore.policy = policy;
             self.pass = Some(Pass { restore, root: newest_root.clone() });
             self.next_pass_at = now + context.config.retry_delay;
         }
-        if let Some(pass) = &mut self.pass {
-            pass.restore.puller.send_requests(context);
-        }
+        context.run_fetcher();
     }
 
     pub fn next_deadline(&self) -> Option<Instant> {
@@ -237,7 +239,7 @@ impl Prefetcher {
 
     pub(crate) fn list_shortfalls(&self) -> StripeShortfalls {
         match &self.pass {
-            Some(pass) => pass.restore.list_shortfalls(&self.presence),
+            Some(pass) => pass.restore.list_shortfalls(&self.state.fetcher, &self.presence),
             None => StripeShortfalls {
                 shortfalls: Vec::new(),
                 is_complete: self.prefetched_root.manifest.is_some() || self.deferred_root.is_some(),
@@ -248,7 +250,7 @@ impl Prefetcher {
     pub fn get_status(&self, now: Instant) -> PrefetchStatus {
         PrefetchStatus {
             position: self.prefetched_root.sealed.write.0,
-            progress: self.pass.as_ref().map(|pass| pass.restore.get_status(&self.presence, now)),
+            progress: self.pass.as_ref().map(|pass| pass.restore.get_status(&self.state.fetcher, &self.presence, now)),
         }
     }
 }

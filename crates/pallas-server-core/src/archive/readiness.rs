@@ -10,6 +10,7 @@ use pallas_wire::stripe::HolderId;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::airtime::{TRANSPORT_OVERHEAD_FACTOR, estimate_pull_airtime};
+use super::config::RestorePolicy;
 use super::context::{Context, QuorumNeed};
 use super::coverage::{Shortfall, name_needed_devices};
 use super::manifest::Manifest;
@@ -156,7 +157,7 @@ fn estimate_deferrable_seconds(
 ) -> Option<u64> {
     const MIN_SECONDS: u64 = 120;
     let seconds = (rebuild_seconds * manifest.sum_attachment_bytes(&manifest.segments)).checked_div(stored_bytes)?;
-    (seconds >= MIN_SECONDS && !context.config.defers_attachments).then_some(seconds)
+    (seconds >= MIN_SECONDS && context.config.restore_policy == RestorePolicy::Full).then_some(seconds)
 }
 
 fn list_storage_advice(balances: &Balances, space: Option<SpaceStatus>) -> Vec<Advice> {

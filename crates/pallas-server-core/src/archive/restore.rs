@@ -15,14 +15,14 @@ use pallas_wire::quorum::FAULT_BOUND;
 use pallas_wire::stripe::Stripe;
 use pallas_wire::time::Instant;
 
+use super::config::RestorePolicy;
 use super::context::Context;
 use super::coverage::{Shortfall, StripeShortfalls, name_needed_devices};
 use super::effect::{JobId, LocalInventory, Work, WorkError, WorkOutput, Workspace};
 use super::manifest::Manifest;
 use super::progress::ProgressMeter;
-use super::pull::Puller;
+use super::pull::{Fetch, FetchReason, Priority, StripeFetcher};
 use super::status::RestoreStatus;
-use crate::link::Class;
 use crate::membership::presence::Presence;
 
 const MAX_NAMED_STRIPES: usize = 8;
@@ -66,19 +66,36 @@ pub(super) enum RestorePurpose {
     },
 }
 
+impl RestorePurpose {
+    fn get_fetch_reason(&self) -> FetchReason {
+        match self {
+            Self::Rebuild => FetchReason::Rebuild,
+            Self::Drill => FetchReason::Drill,
+            Self::Prefetch { .. } => FetchReason::Prefetch,
+            Self::Salvage { .. } => FetchReason::Salvage,
+        }
+    }
+}
+
+struct UnverifiedStripe {
+    stripe: Arc<Stripe>,
+    kind: StripeKind,
+    priority: Priority,
+}
+
+/// Its owner must end the fetch of `job` when it drops the restore.
 pub(super) struct Restore {
     pub job: JobId,
-    pub puller: Puller,
     pub manifest: Manifest,
     purpose: RestorePurpose,
     workspace: Workspace,
     phase: Phase,
     root: Option<Arc<Stripe>>,
     pub local: LocalInventory,
-    /// The stripes of attachments that are restored only once the server serves.
-    pub deferred_stripes: Vec<Hash>,
-    pub defers_attachments: bool,
-    unverified: BTreeMap<Hash, (Arc<Stripe>, StripeKind)>,
+    pub policy: RestorePolicy,
+    /// The stripes that `policy` leaves on the devices until the server serves, in the order of the manifest.
+    pub remote_stripes: Vec<Hash>,
+    unverified: BTreeMap<Hash, UnverifiedStripe>,
     /// The stripes whose local file was damaged or unreadable.
     rejected_stripes: BTreeSet<Hash>,
     next_reread_at: Instant,
@@ -97,16 +114,17 @@ impl Restore {
             _ => Workspace::Live,
         };
         let job = context.allocate_job();
-        let class = if purpose == RestorePurpose::Rebuild { Class::Interactive } else { Class::Maintenance };
         context.start_work(job, workspace, Work::ListStripes);
-        let mut puller = Puller::new(context.now, job, workspace, class);
-        puller.may_search = !matches!(purpose, RestorePurpose::Prefetch { .. });
+        context.state.fetcher.start_fetch(context.now, job, workspace);
         Self {
             job,
-            puller,
             manifest: Manifest::default(),
-            defers_attachments: context.config.defers_attachments && purpose == RestorePurpose::Rebuild,
-            deferred_stripes: Vec::new(),
+            policy: if purpose == RestorePurpose::Rebuild {
+                context.config.restore_policy
+            } else {
+                RestorePolicy::Full
+            },
+            remote_stripes: Vec::new(),
             purpose,
             workspace,
             phase: Phase::Listing,
@@ -128,8 +146,8 @@ impl Restore {
     }
 
     /// Returns whether the restore cannot fetch anything more until other devices connect.
-    pub fn is_blocked(&self) -> bool {
-        self.phase == Phase::Fetching && self.puller.is_blocked()
+    pub fn is_blocked(&self, fetcher: &StripeFetcher) -> bool {
+        self.phase == Phase::Fetching && fetcher.get_fetch(self.job).is_blocked()
     }
 
     pub fn started_at(&self) -> Instant {
@@ -155,9 +173,10 @@ impl Restore {
     }
 
     /// Stops waiting for the presence statistics, unless the online devices can supply them.
-    pub fn skip_blocked_statistics(&mut self, presence: &Presence) {
-        let blocked = self.puller.list_shortfalls(presence);
-        self.unverified.retain(|hash, (_, kind)| *kind != StripeKind::Presence || !blocked.contains_key(hash));
+    pub fn skip_blocked_statistics(&mut self, fetcher: &StripeFetcher, presence: &Presence) {
+        let blocked = fetcher.list_shortfalls(self.job, presence);
+        self.unverified
+            .retain(|hash, unverified| unverified.kind != StripeKind::Presence || !blocked.contains_key(hash));
     }
 
     /// Handles the result of work of [`Self::job`]. After an error, the restore cannot continue.
@@ -169,13 +188,11 @@ impl Restore {
         match result {
             Ok(WorkOutput::Listed(local)) => {
                 (self.local, self.phase) = (local, Phase::Fetching);
-                self.root.clone().into_iter().for_each(|root| self.acquire_stripe(context, root, StripeKind::Root));
+                if let Some(root) = self.root.clone() {
+                    self.acquire_stripe(context, root, StripeKind::Root, None);
+                }
             }
-            Ok(WorkOutput::Decoded(hash)) => {
-                self.puller.on_decoded(hash);
-                self.verify_stripe(context, hash);
-            }
-            Ok(WorkOutput::Incomplete { hash, kept_indexes }) => self.puller.on_incomplete(hash, kept_indexes),
+            Ok(WorkOutput::Decoded(hash)) => self.verify_stripe(context, hash),
             Ok(WorkOutput::Metadata { hash, payload }) => {
                 self.load_metadata(context, hash, &payload).map_err(WorkError::from_cause)?;
             }
@@ -183,11 +200,12 @@ impl Restore {
             Ok(WorkOutput::Done) => self.phase = Phase::Complete,
             Ok(_) => {}
             Err(WorkError::Damaged(hash)) => {
-                let (stripe, _) = self.unverified.get(&hash).ok_or(WorkError::Damaged(hash))?;
+                if !self.unverified.contains_key(&hash) {
+                    return Err(WorkError::Damaged(hash));
+                }
                 self.local.stripes.remove(&hash);
                 self.rejected_stripes.insert(hash);
-                let kept_indexes = self.local.fragments.remove(&(hash, stripe.data_count)).unwrap_or_default();
-                self.puller.add_stripe(stripe.clone(), kept_indexes);
+                self.fetch_stripe(context, hash);
             }
             Err(error) => return Err(error),
         }
@@ -197,11 +215,14 @@ impl Restore {
 
     /// Reads the rejected local files again that the devices cannot replace, because a read error may be transient.
     pub fn reread_blocked_stripes(&mut self, context: &mut Context) {
-        if self.rejected_stripes.is_empty() || !self.is_blocked() || !context.is_due(self.next_reread_at) {
+        if self.rejected_stripes.is_empty()
+            || !self.is_blocked(&context.state.fetcher)
+            || !context.is_due(self.next_reread_at)
+        {
             return;
         }
         self.next_reread_at = context.now + REREAD_INTERVAL;
-        for (stripe, kept_indexes) in self.puller.take_blocked_stripes(&self.rejected_stripes) {
+        for (stripe, kept_indexes) in context.state.fetcher.take_blocked_stripes(self.job, &self.rejected_stripes) {
             self.local.fragments.insert((stripe.hash(), stripe.data_count), kept_indexes);
             self.verify_stripe(context, stripe.hash());
         }
@@ -211,16 +232,18 @@ impl Restore {
     pub fn skip_lost_stripes(&mut self, context: &mut Context, permitted_losses: &BTreeSet<Hash>) {
         let is_dispensable =
             |hash: &Hash| permitted_losses.contains(hash) || Some(*hash) == self.manifest.presence_page;
-        if self.is_blocked() && self.unverified.keys().all(is_dispensable) {
+        if self.is_blocked(&context.state.fetcher) && self.unverified.keys().all(is_dispensable) {
             let lost = self.unverified.extract_if(.., |hash, _| permitted_losses.contains(hash));
             self.manifest.remove_lost_stripes(&lost.map(|(hash, _)| hash).collect());
-            self.puller.refresh_blocked_stripes(&self.manifest);
+            context.state.fetcher.refresh_blocked_stripes(self.job, &self.manifest);
             self.install_if_verified(context);
         }
     }
 
     fn install_if_verified(&mut self, context: &mut Context) {
-        if self.phase == Phase::Fetching && self.unverified.values().all(|(_, kind)| *kind == StripeKind::Presence) {
+        if self.phase == Phase::Fetching
+            && self.unverified.values().all(|unverified| unverified.kind == StripeKind::Presence)
+        {
             if matches!(self.purpose, RestorePurpose::Prefetch { .. } | RestorePurpose::Salvage { .. }) {
                 self.phase = Phase::Complete;
             } else {
@@ -230,46 +253,47 @@ impl Restore {
         }
     }
 
-    pub fn record_progress(&mut self, now: Instant) {
-        self.transfer_meter.record_total(now, self.puller.received_bytes());
-        self.verification_meter.record_total(now, self.verified_bytes);
+    pub fn record_progress(&mut self, context: &Context) {
+        self.transfer_meter.record_total(context.now, context.state.fetcher.get_fetch(self.job).received_bytes);
+        self.verification_meter.record_total(context.now, self.verified_bytes);
     }
 
     fn is_manifest_read(&self) -> bool {
-        self.is_root_read() && self.unverified.values().all(|(_, kind)| *kind != StripeKind::Page)
+        self.is_root_read() && self.unverified.values().all(|unverified| unverified.kind != StripeKind::Page)
     }
 
     /// Returns whether the online devices can supply every required stripe, even after f of them have failed.
-    pub fn has_safe_margin(&self, presence: &Presence) -> bool {
-        let is_usable = |holder| presence.is_online(holder) && !self.puller.faulty_holders().contains(&holder);
+    pub fn has_safe_margin(&self, fetcher: &StripeFetcher, presence: &Presence) -> bool {
+        let Fetch { faulty_holders, .. } = fetcher.get_fetch(self.job);
+        let is_usable = |holder| presence.is_online(holder) && !faulty_holders.contains(&holder);
         self.is_manifest_read()
-            && self.find_blocked_stripes(presence).is_empty()
+            && self.find_blocked_stripes(fetcher, presence).is_empty()
             && self
                 .manifest
                 .iter_required_stripes()
                 .all(|stripe| stripe.compute_margin(is_usable) >= FAULT_BOUND as i32)
     }
 
-    pub fn list_shortfalls(&self, presence: &Presence) -> StripeShortfalls {
+    pub fn list_shortfalls(&self, fetcher: &StripeFetcher, presence: &Presence) -> StripeShortfalls {
         StripeShortfalls {
-            shortfalls: self.find_blocked_stripes(presence).into_values().collect(),
+            shortfalls: self.find_blocked_stripes(fetcher, presence).into_values().collect(),
             is_complete: self.is_manifest_read(),
         }
     }
 
-    fn find_blocked_stripes(&self, presence: &Presence) -> BTreeMap<Hash, Shortfall> {
-        let mut blocked = self.puller.list_shortfalls(presence);
+    fn find_blocked_stripes(&self, fetcher: &StripeFetcher, presence: &Presence) -> BTreeMap<Hash, Shortfall> {
+        let mut blocked = fetcher.list_shortfalls(self.job, presence);
         blocked.retain(|&hash, _| Some(hash) != self.manifest.presence_page);
         blocked
     }
 
-    pub fn get_status(&self, presence: &Presence, now: Instant) -> RestoreStatus {
-        let shortfalls = self.find_blocked_stripes(presence);
-        let (received_bytes, is_manifest_read) = (self.puller.received_bytes(), self.is_manifest_read());
+    pub fn get_status(&self, fetcher: &StripeFetcher, presence: &Presence, now: Instant) -> RestoreStatus {
+        let shortfalls = self.find_blocked_stripes(fetcher, presence);
+        let (received_bytes, is_manifest_read) = (fetcher.get_fetch(self.job).received_bytes, self.is_manifest_read());
         let unverified_bytes = self.total_bytes - self.verified_bytes;
-        let unpulled_bytes = self.puller.sum_missing_bytes().min(unverified_bytes);
+        let unpulled_bytes = fetcher.sum_missing_bytes(self.job).min(unverified_bytes);
         let local_stripes = self.unverified.iter().filter(|(hash, _)| self.local.stripes.contains(hash));
-        let unread_bytes: u64 = local_stripes.map(|(_, (stripe, _))| u64::from(stripe.content.size)).sum();
+        let unread_bytes: u64 = local_stripes.map(|(_, unverified)| u64::from(unverified.stripe.content.size)).sum();
         let remaining_seconds = match unpulled_bytes {
             // After a transfer, `verification_meter` holds the rate of the link, not that of the verification.
             0 if received_bytes > unread_bytes => None,
@@ -279,7 +303,7 @@ impl Restore {
         RestoreStatus {
             total_bytes: self.total_bytes,
             verified_bytes: self.verified_bytes,
-            received_bytes: self.puller.received_bytes(),
+            received_bytes,
             fetched_bytes: if is_manifest_read {
                 self.total_bytes.saturating_sub(unpulled_bytes + unread_bytes)
             } else {
@@ -295,24 +319,32 @@ impl Restore {
         }
     }
 
-    fn acquire_stripe(&mut self, context: &mut Context, stripe: Arc<Stripe>, kind: StripeKind) {
-        let hash = stripe.hash();
+    /// A stripe with a `rank` precedes those with a higher one or none.
+    fn acquire_stripe(&mut self, context: &mut Context, stripe: Arc<Stripe>, kind: StripeKind, rank: Option<usize>) {
+        let (hash, reason) = (stripe.hash(), self.purpose.get_fetch_reason());
         let is_skipped = kind == StripeKind::Data
             && matches!(&self.purpose, RestorePurpose::Prefetch { skipped_stripes } if skipped_stripes.contains(&hash));
-        if is_skipped || self.unverified.insert(hash, (stripe.clone(), kind)).is_some() {
+        if is_skipped || self.unverified.contains_key(&hash) {
             return;
         }
         self.total_bytes += u64::from(stripe.content.size);
+        let priority = rank.map_or(Priority::unranked(reason), |rank| Priority::ranked(reason, rank));
+        self.unverified.insert(hash, UnverifiedStripe { stripe, kind, priority });
         if self.local.stripes.contains(&hash) {
             self.verify_stripe(context, hash);
         } else {
-            let kept_indexes = self.local.fragments.remove(&(hash, stripe.data_count)).unwrap_or_default();
-            self.puller.add_stripe(stripe, kept_indexes);
+            self.fetch_stripe(context, hash);
         }
     }
 
+    fn fetch_stripe(&mut self, context: &mut Context, hash: Hash) {
+        let UnverifiedStripe { stripe, priority, .. } = &self.unverified[&hash];
+        let kept_indexes = self.local.fragments.remove(&(hash, stripe.data_count)).unwrap_or_default();
+        context.state.fetcher.add_stripe(self.job, stripe.clone(), kept_indexes, *priority);
+    }
+
     fn verify_stripe(&mut self, context: &mut Context, hash: Hash) {
-        let Some((_, kind)) = self.unverified.get(&hash) else { return };
+        let Some(UnverifiedStripe { kind, .. }) = self.unverified.get(&hash) else { return };
         let work = match kind {
             StripeKind::Data if self.workspace == Workspace::Salvage => Work::VerifyStripe(hash),
             StripeKind::Data => Work::IngestStripe(hash),
@@ -322,7 +354,9 @@ impl Restore {
     }
 
     fn mark_verified(&mut self, hash: Hash) -> Option<(Arc<Stripe>, StripeKind)> {
-        self.unverified.remove(&hash).inspect(|(stripe, _)| self.verified_bytes += u64::from(stripe.content.size))
+        let UnverifiedStripe { stripe, kind, .. } = self.unverified.remove(&hash)?;
+        self.verified_bytes += u64::from(stripe.content.size);
+        Some((stripe, kind))
     }
 
     fn load_metadata(&mut self, context: &mut Context, hash: Hash, payload: &[u8]) -> Result<(), DecodeError> {
@@ -341,8 +375,7 @@ impl Restore {
                 let children =
                     children.filter_map(|(hash, kind)| Some((self.manifest.get_stripe(hash?)?.clone(), kind)));
                 for (stripe, kind) in children.collect::<Vec<_>>() {
-                    self.puller.prioritize_stripes([stripe.hash()]);
-                    self.acquire_stripe(context, stripe, kind);
+                    self.acquire_stripe(context, stripe, kind, Some(0));
                 }
             }
             Some((_, StripeKind::Page)) => {
@@ -357,14 +390,16 @@ impl Restore {
                 let segment = self.manifest.segments.iter().find(|segment| segment.page == Some(hash));
                 let mut attachments =
                     stripes.split_off(segment.map_or(stripes.len(), |segment| segment.split_stripes().0.len()));
-                if self.defers_attachments {
-                    self.deferred_stripes.extend(attachments.drain(..).map(|stripe| stripe.hash()));
+                if self.policy == RestorePolicy::DeferAttachments {
+                    self.remote_stripes.extend(attachments.drain(..).map(|stripe| stripe.hash()));
                 }
                 let urgent_count =
                     stripes.len().div_ceil(STRIPES_PER_DICTIONARY_STRIPE).max(SMALL_SEGMENT_STRIPE_COUNT);
-                self.puller.prioritize_stripes(stripes.iter().take(urgent_count).map(|stripe| stripe.hash()));
-                for stripe in stripes.into_iter().chain(attachments) {
-                    self.acquire_stripe(context, stripe, StripeKind::Data);
+                for (index, stripe) in stripes.into_iter().enumerate() {
+                    self.acquire_stripe(context, stripe, StripeKind::Data, (index < urgent_count).then_some(index));
+                }
+                for stripe in attachments {
+                    self.acquire_stripe(context, stripe, StripeKind::Data, None);
                 }
             }
             // The page of a drill is no newer than what this server knows.

@@ -123,7 +123,7 @@ impl Leadership {
         let excluded_names = BTreeSet::from_iter(reports.iter().flat_map(|report| &report.excluded_devices));
         if context.presence.iter().any(|(_, device)| device.is_awaited() && excluded_names.contains(&device.name))
             || !self.proposer.unproposed_branches.is_empty()
-            || context.archive.salvager().may_find_writes(context.now, &context.presence)
+            || context.archive.may_salvage_writes(context.now, &context.presence)
         {
             self.roster.send_reply(context, connection, ClientReply::SalvagePending);
         }

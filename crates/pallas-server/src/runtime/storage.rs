@@ -8,6 +8,7 @@ use pallas_net::document::DocumentError;
 use pallas_net::files::is_disk_full;
 use pallas_net::{DataDirectory, DataDirectoryError};
 use pallas_server_core::Event;
+use pallas_server_core::archive::RestorePolicy;
 
 use super::{CompletionSender, DIRECTORY_FORMAT_VERSION, ServerOptions};
 use crate::archive::ArchiveExecutor;
@@ -51,7 +52,7 @@ impl ServerStorage {
         let (data_key, seed_directory) = (options.credential.data_key()?, &options.seed_directory);
         let directory = DataDirectory::open(&options.data_directory, &options.credential, DIRECTORY_FORMAT_VERSION)?;
         let store = Arc::new(RecordStore::open(directory.join("records"), data_key)?);
-        if options.archive.defers_attachments {
+        if options.archive.restore_policy != RestorePolicy::Full {
             store.allow_pending_attachments();
         }
         let (copy_sender, archive_sender) = (sender.clone(), sender.clone());

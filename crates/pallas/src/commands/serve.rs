@@ -7,7 +7,7 @@ use bytesize::ByteSize;
 use clap::Args;
 use pallas_net::Credential;
 use pallas_server::runtime::{ServerOptions, run_server};
-use pallas_server_core::archive::ArchiveConfig;
+use pallas_server_core::archive::{ArchiveConfig, RestorePolicy};
 use pallas_server_core::merge_policy::MergePolicy;
 use pallas_wire::identity::Role;
 
@@ -74,7 +74,7 @@ impl ServeCommand {
     pub fn run(self) -> anyhow::Result<()> {
         let mut archive = ArchiveConfig {
             merge_policy: self.merge_policy,
-            defers_attachments: self.defer_attachments,
+            restore_policy: if self.defer_attachments { RestorePolicy::DeferAttachments } else { RestorePolicy::Full },
             ..ArchiveConfig::default()
         };
         if let Some(interval) = self.seal_interval {

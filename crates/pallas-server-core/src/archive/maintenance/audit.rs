@@ -96,6 +96,13 @@ impl Auditor {
         self.current.take_if(|audit| audit.holder == holder);
     }
 
+    /// Requires a confirmation of each holder that has failed to send a fragment to the fetch of `job`.
+    pub fn confirm_faulty_holders(&mut self, context: &mut Context, job: JobId) {
+        for holder in context.state.fetcher.get_fetch(job).faulty_holders.clone() {
+            self.require_confirmation(context, holder);
+        }
+    }
+
     /// Has `holder` confirm its fragments again once the unfinished jobs have listed theirs.
     pub fn repeat_after_jobs(&mut self, context: &Context, holder: HolderId) {
         self.repeated_audits.insert(holder, context.next_job());

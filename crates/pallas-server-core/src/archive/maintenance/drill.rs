@@ -8,7 +8,6 @@ use pallas_wire::time::Instant;
 use super::audit::Auditor;
 use crate::archive::context::Context;
 use crate::archive::effect::{AdminReply, JobId, RequestId, Work, WorkError, WorkOutput, Workspace};
-use crate::archive::pull::Puller;
 use crate::archive::restore::{Restore, RestorePurpose};
 use crate::archive::status::{DrillOutcome, DrillReport, JobKind, JobStatus};
 
@@ -41,10 +40,6 @@ impl DrillRunner {
         self.current.as_ref().is_some_and(|drill| drill.restore.job == job)
     }
 
-    pub fn puller_mut(&mut self) -> Option<&mut Puller> {
-        self.current.as_mut().map(|drill| &mut drill.restore.puller)
-    }
-
     /// Joins the drill that is already running, if there is one.
     pub fn request_drill(&mut self, context: &mut Context, root: &ArchiveRoot, request: Option<RequestId>) {
         self.current.get_or_insert_with(|| Drill::start(context, root)).waiting_requests.extend(request);
@@ -63,7 +58,7 @@ impl DrillRunner {
         let Some(report) = self.current.as_mut().and_then(|drill| drill.poll_report(context)) else { return };
         let Some(drill) = self.current.take() else { return };
         tracing::info!(outcome = ?report.outcome, duration_ms = report.duration_ms, "the drill has ended");
-        drill.restore.puller.faulty_holders().iter().for_each(|&holder| auditor.require_confirmation(context, holder));
+        auditor.confirm_faulty_holders(context, drill.restore.job);
         for request in drill.stop(context) {
             context.send_reply(request, Ok(AdminReply::Drill(report.clone())));
         }
@@ -118,18 +113,18 @@ impl Drill {
 
     /// Returns the report once the drill has ended.
     fn poll_report(&mut self, context: &mut Context) -> Option<DrillReport> {
-        self.restore.puller.send_requests(context);
-        if !self.restore.is_blocked() {
+        let is_blocked = self.restore.is_blocked(&context.state.fetcher);
+        if !is_blocked {
             self.last_active_at = context.now;
         }
-        let has_timed_out = self.restore.is_blocked() && context.is_due(self.last_active_at + BLOCKED_TIMEOUT);
+        let has_timed_out = is_blocked && context.is_due(self.last_active_at + BLOCKED_TIMEOUT);
         if self.outcome.is_none() && !has_timed_out {
             return None;
         }
-        let status = self.restore.get_status(context.presence, context.now);
+        let status = self.restore.get_status(&context.state.fetcher, context.presence, context.now);
         let blocked =
             DrillOutcome::Blocked { stripe_count: status.blocked_stripe_count, needed_devices: status.needed_devices };
-        let faulty_holders = self.restore.puller.faulty_holders().iter();
+        let faulty_holders = context.state.fetcher.get_fetch(self.restore.job).faulty_holders.iter();
         Some(DrillReport {
             outcome: self.outcome.take().unwrap_or(blocked),
             sealed_position: self.sealed_position,
@@ -142,6 +137,7 @@ impl Drill {
     /// Deletes the scratch space and returns the requests that wait for the report.
     fn stop(self, context: &mut Context) -> Vec<RequestId> {
         context.start_work(self.restore.job, Workspace::Scratch, Work::DiscardScratch);
+        context.state.fetcher.end_fetch(self.restore.job);
         self.waiting_requests
     }
 }

@@ -1,17 +1,12 @@
-//! Keeps the server's own files in step with the committed manifest, and replaces damaged ones from the devices.
-
-use std::collections::BTreeSet;
+//! Keeps the server's own files in step with the committed manifest, and verifies them in turn.
 
 use pallas_codec::hash::Hash;
-use pallas_wire::simulation::RareState;
 use pallas_wire::time::Instant;
 
 use super::audit::get_verification_spacing;
 use crate::archive::context::Context;
 use crate::archive::effect::{JobId, Work, WorkError, WorkOutput, Workspace};
 use crate::archive::manifest::Manifest;
-use crate::archive::pull::Puller;
-use crate::link::Class;
 
 pub(super) struct LocalFiles {
     /// The job that installs segments and deletes unlisted files.
@@ -20,13 +15,8 @@ pub(super) struct LocalFiles {
     needs_install: bool,
     needs_cleanup: bool,
     retry_at: Instant,
-    /// The job that verifies and pulls stripes.
+    /// The job that verifies stripes.
     scrub_job: JobId,
-    pub puller: Puller,
-    /// The stripes that `puller` has.
-    damaged: BTreeSet<Hash>,
-    /// Whether the holders of those stripes may have changed.
-    is_puller_stale: bool,
     last_scrubbed: Hash,
     last_scrubbed_at: Instant,
     scrubbed_count: usize,
@@ -42,9 +32,6 @@ impl LocalFiles {
             needs_cleanup: true,
             retry_at: context.now,
             scrub_job,
-            puller: create_puller(context, scrub_job),
-            damaged: BTreeSet::new(),
-            is_puller_stale: false,
             // A server whose epochs are short would otherwise verify the same stripes in each.
             last_scrubbed: Hash(rand::Rng::random(&mut context.state.rng)),
             scrubbed_count: 0,
@@ -57,11 +44,6 @@ impl LocalFiles {
         !self.is_updating && !self.needs_install
     }
 
-    /// Returns whether the file of the stripe `hash` is known to be damaged, and not yet replaced.
-    pub fn is_damaged(&self, hash: Hash) -> bool {
-        self.damaged.contains(&hash)
-    }
-
     pub fn owns_job(&self, job: JobId) -> bool {
         job == self.update_job || job == self.scrub_job
     }
@@ -69,27 +51,12 @@ impl LocalFiles {
     pub fn on_manifest_changed(&mut self, have_segments_changed: bool) {
         self.needs_install |= have_segments_changed;
         self.needs_cleanup = true;
-        self.is_puller_stale = true;
     }
 
-    pub fn replace_damaged_stripe(&mut self, manifest: &Manifest, hash: Hash) {
-        if let Some(stripe) = manifest.get_stripe(hash)
-            && self.damaged.insert(hash)
-        {
-            RareState::LocalStripeReplaced.record();
-            tracing::warn!(stripe = %hash, "replacing a damaged local stripe from the devices");
-            self.puller.add_stripe(stripe.clone(), Vec::new());
-        }
-    }
-
+    /// After [`WorkError::Damaged`], the caller must have the stripe fetched from the devices.
     pub fn on_finished(&mut self, context: &mut Context, job: JobId, result: Result<WorkOutput, WorkError>) {
         self.is_updating &= job != self.update_job;
         match result {
-            Ok(WorkOutput::Decoded(hash)) => {
-                self.puller.on_decoded(hash);
-                self.damaged.remove(&hash);
-            }
-            Ok(WorkOutput::Incomplete { hash, kept_indexes }) => self.puller.on_incomplete(hash, kept_indexes),
             Ok(_) => {}
             Err(error) if job == self.update_job => {
                 context.record_error("updating the local files", error);
@@ -97,12 +64,7 @@ impl LocalFiles {
                 self.retry_at = context.now + context.config.retry_delay;
             }
             Err(WorkError::Damaged(_)) => {}
-            Err(error) => {
-                // The next scrub finds the stripes again that the old puller had.
-                context.record_error("replacing a local stripe", error);
-                self.puller = create_puller(context, self.scrub_job);
-                self.damaged.clear();
-            }
+            Err(error) => context.record_error("verifying a local stripe", error),
         }
     }
 
@@ -119,13 +81,7 @@ impl LocalFiles {
             context.start_work(self.update_job, Workspace::Live, work);
             self.is_updating = true;
         }
-        if std::mem::take(&mut self.is_puller_stale) {
-            for hash in self.puller.refresh_blocked_stripes(manifest) {
-                self.damaged.remove(&hash);
-            }
-        }
         self.scrub_next_stripe(context, manifest);
-        self.puller.send_requests(context);
     }
 
     fn scrub_next_stripe(&mut self, context: &mut Context, manifest: &Manifest) {
@@ -140,8 +96,4 @@ impl LocalFiles {
         }
         self.last_scrubbed_at = context.now;
     }
-}
-
-fn create_puller(context: &Context, job: JobId) -> Puller {
-    Puller::new(context.now, job, Workspace::Live, Class::Maintenance)
 }

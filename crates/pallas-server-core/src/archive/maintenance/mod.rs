@@ -4,7 +4,6 @@
 
 mod arrivals;
 mod audit;
-mod deferred_restore;
 mod disk_failures;
 mod drill;
 mod edit;
@@ -22,12 +21,11 @@ mod rewrite_steps;
 mod rewriting;
 mod sealing;
 mod spreading;
+mod stripe_states;
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use pallas_codec::entry::WritePosition;
-use pallas_codec::hash::Hash;
 use pallas_wire::holder_message::HolderResponse;
 use pallas_wire::ids::Epoch;
 use pallas_wire::stripe::{ArchiveRoot, HolderId, Stripe};
@@ -35,7 +33,6 @@ use pallas_wire::time::Instant;
 
 use self::arrivals::Arrivals;
 use self::audit::{Auditor, Inventory};
-use self::deferred_restore::DeferredRestore;
 use self::disk_failures::{DiskFailures, EssentialWork};
 use self::drill::DrillRunner;
 use self::edit::{Edit, PlacedSegment};
@@ -51,11 +48,12 @@ use self::readiness_monitor::ReadinessMonitor;
 use self::repair::Repairer;
 use self::rewriting::Rewriter;
 use self::sealing::Sealer;
+use self::stripe_states::{StripeState, StripeStates};
 use super::context::Context;
 use super::effect::{AdminError, AdminRequest, JobId, RequestId, WorkError, WorkOutput};
 use super::manifest::{Manifest, Segment};
 use super::placement::{PlacementOutcome, Placer, Planner, Redundancy};
-use super::pull::Puller;
+use super::pull::StripeFetcher;
 use super::restore::Restore;
 use super::space::SpaceUse;
 use super::space::get_safe_holder_count;
@@ -63,11 +61,6 @@ use super::status::{ArchiveStatus, JobKind, SpaceStatus};
 use crate::membership::presence::Presence;
 
 const NO_SPACE_CAUSE: &str = "too few devices with free space are online";
-
-/// Returns a function that tells whether the server's disk has a listed stripe.
-fn create_local_filter(files: &LocalFiles, deferred: &Option<DeferredRestore>) -> impl Fn(Hash) -> bool + Copy {
-    |hash| !files.is_damaged(hash) && deferred.as_ref().is_none_or(|deferred| !deferred.is_pending(hash))
-}
 
 /// Holds the committed state, routes events to one component for each job, and decides the order in which they run.
 pub(super) struct Maintenance {
@@ -82,7 +75,9 @@ pub(super) struct Maintenance {
     auditor: Auditor,
     local_files: LocalFiles,
     pub disk_failures: DiskFailures,
-    deferred: Option<DeferredRestore>,
+    pub stripe_states: StripeStates,
+    /// Whether some stripe was remote at the last [`Self::run_due_work`].
+    is_copy_incomplete: bool,
     presence_loader: Option<PresenceLoader>,
     sealer: Sealer,
     repairer: Repairer,
@@ -103,7 +98,8 @@ pub(super) struct Maintenance {
 impl Maintenance {
     pub fn start(context: &mut Context, epoch: Epoch, root: ArchiveRoot, restore: Restore) -> Self {
         let mut auditor = Auditor::new(context, epoch, &restore.manifest);
-        restore.puller.faulty_holders().iter().for_each(|&holder| auditor.require_confirmation(context, holder));
+        auditor.confirm_faulty_holders(context, restore.job);
+        context.state.fetcher.end_fetch(restore.job);
         let unread_page = restore.manifest.presence_page.filter(|_| !restore.has_statistics());
         let mut publisher = Publisher::default();
         if restore.manifest.has_unpublished_losses() {
@@ -121,7 +117,8 @@ impl Maintenance {
             arrivals: Arrivals::new(context),
             auditor,
             local_files: LocalFiles::new(context),
-            deferred: DeferredRestore::start(context, restore.deferred_stripes, restore.local),
+            is_copy_incomplete: !restore.remote_stripes.is_empty(),
+            stripe_states: StripeStates::new(context, restore.remote_stripes, restore.local.stripes),
             disk_failures: DiskFailures::default(),
             presence_loader: unread_page.map(|hash| PresenceLoader::start(context, hash)),
             sealer: Sealer::default(),
@@ -173,7 +170,9 @@ impl Maintenance {
                 self.rewriter.schedule_survey(context.now);
             }
             AdminRequest::CheckReadiness => self.readiness.request_check(context, &self.manifest, request),
-            AdminRequest::RunDrill if self.has_deferred_stripes() => return Err(AdminError::RestoringAttachments),
+            AdminRequest::RunDrill if self.stripe_states.count_remote_stripes() > 0 => {
+                return Err(AdminError::RestoringAttachments);
+            }
             AdminRequest::RunDrill => self.drills.request_drill(context, &self.root, Some(request)),
         }
         Ok(())
@@ -195,22 +194,6 @@ impl Maintenance {
         self.publisher.request_publication();
     }
 
-    pub fn has_deferred_stripes(&self) -> bool {
-        self.deferred.is_some()
-    }
-
-    pub fn list_blocked_attachments(&self, presence: &Presence) -> BTreeSet<Hash> {
-        self.deferred.as_ref().map(|deferred| deferred.list_blocked_hashes(presence)).unwrap_or_default()
-    }
-
-    /// Fetches a stripe that is deferred, or whose local copy is damaged.
-    pub fn on_stripe_needed(&mut self, context: &mut Context, hash: Hash) {
-        match self.deferred.as_mut().filter(|deferred| deferred.is_pending(hash)) {
-            Some(deferred) => deferred.prioritize_stripe(context, &self.manifest, hash),
-            None => self.local_files.replace_damaged_stripe(&self.manifest, hash),
-        }
-    }
-
     pub fn is_holding_admission(&self) -> bool {
         self.importer.is_holding_admission(&self.jobs)
     }
@@ -223,14 +206,12 @@ impl Maintenance {
         self.garbage.on_online(context.now, holder);
         self.arrivals.on_online(context.now, holder);
         self.auditor.on_online(holder);
-        self.iter_pullers().for_each(Puller::on_online);
     }
 
     pub fn on_offline(&mut self, holder: HolderId) {
         self.jobs.placer.on_offline(holder);
         self.auditor.on_offline(holder);
         self.garbage.on_offline(holder);
-        self.iter_pullers().for_each(|puller| puller.on_offline(holder));
     }
 
     pub fn request_audit(&mut self, holder: HolderId) {
@@ -255,20 +236,15 @@ impl Maintenance {
             }
             HolderResponse::Data { request_id, data } => {
                 self.readiness.on_data(holder, request_id, data.is_some());
-                self.iter_pullers().for_each(|puller| {
-                    puller.on_data(context.now, &mut context.link.scheduler, holder, request_id, data.as_ref())
-                });
             }
             HolderResponse::Inventory { start, fragments, next, .. } => {
-                self.iter_pullers()
-                    .for_each(|puller| puller.on_inventory(context.now, holder, start, &fragments, next));
                 let page = Inventory { holder, start, fragments, next };
                 let edits = self.auditor.on_inventory(
                     context,
                     &self.manifest,
                     &mut self.garbage,
                     self.root.deletion_floor,
-                    create_local_filter(&self.local_files, &self.deferred),
+                    self.stripe_states.create_local_filter(),
                     page,
                 );
                 if !edits.is_empty() {
@@ -285,11 +261,11 @@ impl Maintenance {
         if self.drills.owns_job(job) {
             return self.drills.on_finished(context, result);
         }
-        if let Some(deferred) = self.deferred.as_mut().filter(|deferred| deferred.job == job) {
-            return deferred.on_finished(context, &self.manifest, result);
+        if job == self.stripe_states.job {
+            return self.stripe_states.on_finished(context, &self.manifest, result);
         }
         if let Err(WorkError::Damaged(hash)) = result {
-            self.on_stripe_needed(context, hash);
+            self.stripe_states.on_stripe_needed(context, &self.manifest, hash);
         }
         if let Some(loader) = self.presence_loader.as_mut().filter(|loader| loader.job == job) {
             return loader.on_finished(context, result);
@@ -321,7 +297,7 @@ impl Maintenance {
         match outcome {
             BuildOutcome::Placing => {}
             BuildOutcome::Deferred(redundancy) => {
-                let is_local = create_local_filter(&self.local_files, &self.deferred);
+                let is_local = self.stripe_states.create_local_filter();
                 self.publisher.queue_edits(None, repair::plan_narrowing(context, &self.manifest, redundancy, is_local))
             }
             BuildOutcome::TooLarge(prefix) => {
@@ -457,30 +433,28 @@ impl Maintenance {
             }
         }
         self.local_files.on_manifest_changed(previous.list_segments() != self.manifest.list_segments());
-        if let Some(deferred) = &mut self.deferred {
-            deferred.on_manifest_changed(&self.manifest);
-        }
+        self.stripe_states.on_manifest_changed(context, &self.manifest);
         self.merger.is_check_due = true;
     }
 
     pub fn run_due_work(&mut self, context: &mut Context) {
         self.readiness.answer_finished_check(context, &self.manifest, &mut self.auditor);
-        match &mut self.deferred {
-            Some(deferred) => deferred.run_due_work(context, &self.manifest),
-            None => self.drills.run_due_work(context, &self.root, &mut self.auditor),
-        }
-        if self.deferred.take_if(|deferred| deferred.is_complete()).is_some() {
-            tracing::info!("restored the attachments");
-            // The next commit marks the local copy as complete.
-            self.publisher.request_publication();
+        self.stripe_states.run_due_work(context, &self.manifest);
+        if self.stripe_states.count_remote_stripes() == 0 {
+            if std::mem::take(&mut self.is_copy_incomplete) {
+                tracing::info!("restored the attachments");
+                // The next commit marks the local copy as complete.
+                self.publisher.request_publication();
+            }
+            self.drills.run_due_work(context, &self.root, &mut self.auditor);
         }
         self.presence_loader.take_if(|_| !context.presence.is_page_pending);
         if let Some(loader) = &mut self.presence_loader {
-            loader.run_due_work(context, self.local_files.is_damaged(loader.hash));
+            loader.run_due_work(context, self.stripe_states.get_state(loader.hash) == StripeState::Damaged);
         }
         // A drill reads the fragments of an older manifest.
         if !self.drills.is_running() {
-            let is_local = create_local_filter(&self.local_files, &self.deferred);
+            let is_local = self.stripe_states.create_local_filter();
             self.garbage.send_deletions(context, &self.manifest, &self.arrivals, self.root.deletion_floor, is_local);
         }
         loop {
@@ -521,7 +495,7 @@ impl Maintenance {
                 self.scan_manifest_if_due(context);
             }
             let is_repaired = context.now < self.next_scan_at && !self.jobs.has_unfinished(JobKind::Repair);
-            let is_local = create_local_filter(&self.local_files, &self.deferred);
+            let is_local = self.stripe_states.create_local_filter();
             if is_repaired
                 && self.arrivals.on_repairs_finished(|| repair::has_urgent_repairs(context, &self.manifest, is_local))
             {
@@ -544,7 +518,7 @@ impl Maintenance {
         if !self.publisher.is_seal_next() {
             self.page_repair_job = None;
         } else if self.page_repair_job.is_none() {
-            let is_local = create_local_filter(&self.local_files, &self.deferred);
+            let is_local = self.stripe_states.create_local_filter();
             self.page_repair_job = page_repair::start_page_repair(context, &mut self.jobs, &self.manifest, is_local);
         }
         if self.page_repair_job.is_some_and(|job| self.jobs.is_running(job)) {
@@ -597,7 +571,7 @@ impl Maintenance {
             let manifest = &self.manifest;
             let pages =
                 Vec::from_iter(manifest.segments.iter().filter_map(|segment| segment.page).chain(manifest.root));
-            let is_selected = |hash| pages.contains(&hash) && !self.local_files.is_damaged(hash);
+            let is_selected = |hash| pages.contains(&hash) && self.stripe_states.get_state(hash) == StripeState::Local;
             let mut planner = Planner::new(context, manifest, Redundancy::measure(context.presence, manifest));
             self.repairer.start_repair(context, &mut self.jobs, manifest, &mut planner, is_selected);
         }
@@ -622,7 +596,7 @@ impl Maintenance {
         let mut planner = Planner::new(context, &self.manifest, redundancy);
         let edits = self.merger.resolve_staged_segments(context, &self.manifest, &planner);
         self.publisher.queue_edits(None, edits);
-        let is_local = create_local_filter(&self.local_files, &self.deferred);
+        let is_local = self.stripe_states.create_local_filter();
         // The fragments of a running merge are not listed yet, so the capacity looks smaller than it is.
         if !self.jobs.has_unfinished(JobKind::Merge) && !self.garbage.is_backlogged() {
             self.publisher.queue_edits(None, repair::plan_narrowing(context, &self.manifest, redundancy, is_local));
@@ -650,20 +624,12 @@ impl Maintenance {
         }
     }
 
-    fn iter_pullers(&mut self) -> impl Iterator<Item = &mut Puller> {
-        self.drills
-            .puller_mut()
-            .into_iter()
-            .chain([&mut self.local_files.puller])
-            .chain(self.deferred.iter_mut().map(|deferred| &mut deferred.puller))
-    }
-
     /// Returns the fields of the status that exist only while serving.
-    pub fn get_status(&self, now: Instant, presence: &Presence) -> ArchiveStatus {
+    pub fn get_status(&self, now: Instant, fetcher: &StripeFetcher, presence: &Presence) -> ArchiveStatus {
         ArchiveStatus {
             is_importing: self.is_holding_admission(),
             seal_failure: self.sealer.get_failure(now),
-            deferred_attachments: self.deferred.as_ref().map(|deferred| deferred.get_status(presence)),
+            deferred_attachments: self.stripe_states.get_status(fetcher, presence),
             readiness: self.readiness.last_report.clone(),
             jobs: self.jobs.iter_statuses().chain(self.drills.get_job_status()).collect(),
             traffic: self.jobs.placer.sent_bytes.clone(),

@@ -1,10 +1,15 @@
-//! Fetches the k fragments of each stripe that take the least airtime. In one turn, a holder sends its fragments of
-//! many stripes.
+//! The stripe fetcher: it pulls the k fragments of each stripe that take the least airtime. In one turn, a holder sends
+//! its fragments of many stripes.
+//!
+//! Every job that needs stripes from the devices starts a *fetch*, and adds them with a [`Priority`]. All fetches share
+//! one queue and one table of requests.
 //!
 //! A stripe is *queued*, then *open* while its fragments arrive in memory, then *submitted* to the driver. If too few
 //! holders are online, the driver keeps the fragments that there are, and the stripe is *blocked* until more connect,
 //! or until a search finds unlisted fragments of it.
 
+mod fetch;
+mod priority;
 mod requests;
 mod search;
 mod transfer;
@@ -20,27 +25,25 @@ use pallas_wire::simulation::RareState;
 use pallas_wire::stripe::{FragmentId, HolderId, Stamp, Stripe};
 use pallas_wire::time::Instant;
 
+pub(super) use self::fetch::Fetch;
+pub(super) use self::priority::{FetchReason, Priority};
 use self::requests::{Request, RequestTable};
-use self::search::FragmentSearch;
 use self::transfer::Transfer;
 use super::context::Context;
 use super::coverage::Shortfall;
-use super::effect::{JobId, Work, Workspace};
+use super::effect::{JobId, Work, WorkOutput, Workspace};
 use super::manifest::Manifest;
 use super::placement::get_holder_group;
-use crate::link::Class;
 use crate::link::scheduler::AirtimeScheduler;
 use crate::membership::presence::Presence;
 
-/// The limit on the size of the open and submitted stripes, which are in memory.
+/// The limits on the open and submitted stripes, which are in memory. Those of a less urgent reason do not count.
 const MAX_BUFFERED_BYTES: u64 = 96 << 20;
 const MAX_OPEN_STRIPES: usize = 256;
 /// A stripe is scarce if it has fewer online fragments than this to spare.
 const SCARCE_SOURCE_COUNT: usize = 4;
 /// The queue is sorted again at most this often while devices come and go.
 const SORT_INTERVAL: Duration = Duration::from_millis(500);
-/// How often a blocked stripe tries again the fragments that were missing or corrupt.
-const BAD_FRAGMENT_RETRY_INTERVAL: Duration = Duration::from_secs(30);
 
 struct OpenTransfer {
     transfer: Transfer,
@@ -48,90 +51,108 @@ struct OpenTransfer {
     opened_at_request_id: u64,
 }
 
-pub(super) struct Puller {
-    job: JobId,
-    workspace: Workspace,
-    class: Class,
+/// The methods that take a `job` panic unless its fetch has been started and not ended.
+#[derive(Default)]
+pub(super) struct StripeFetcher {
+    fetches: BTreeMap<JobId, Fetch>,
     requests: RequestTable,
+    /// The most urgent reason first.
     queued: VecDeque<Transfer>,
-    /// The stripes that precede all others, lowest rank first.
-    ranks: BTreeMap<Hash, usize>,
-    /// Oldest first.
+    /// The most urgent reason first, and then the oldest.
     open: Vec<OpenTransfer>,
-    submitted: BTreeMap<Hash, Transfer>,
-    blocked: Vec<Transfer>,
-    search: FragmentSearch,
-    /// False for a server without an epoch, to which no device lists its fragments.
-    pub may_search: bool,
+    submitted: BTreeMap<(JobId, Hash), Transfer>,
+    /// Whether a stripe has been added since the last [`Self::send_requests`].
+    has_new_stripes: bool,
     /// Whether a stripe or a holder has been added since the last sort.
     needs_sort: bool,
     next_sort_at: Instant,
-    next_retry_at: Instant,
     /// The holder that waits for the next turn, and the most that it may be asked for.
     next_sender: Option<(HolderId, u64)>,
     /// The number of turns in a row of devices whose rate was not confirmed.
     probe_count: usize,
+    /// The totals of all fetches, from which the size of a turn follows.
     added_bytes: u64,
     received_bytes: u64,
-    faulty_holders: BTreeSet<HolderId>,
 }
 
-impl Puller {
-    pub fn new(now: Instant, job: JobId, workspace: Workspace, class: Class) -> Self {
-        Self {
-            job,
-            workspace,
-            class,
-            requests: RequestTable::default(),
-            queued: VecDeque::new(),
-            ranks: BTreeMap::new(),
-            open: Vec::new(),
-            submitted: BTreeMap::new(),
-            blocked: Vec::new(),
-            search: FragmentSearch::default(),
-            may_search: true,
-            needs_sort: false,
-            next_sort_at: now,
-            next_retry_at: now + BAD_FRAGMENT_RETRY_INTERVAL,
-            next_sender: None,
-            probe_count: 0,
-            added_bytes: 0,
-            received_bytes: 0,
-            faulty_holders: BTreeSet::new(),
+impl Context<'_> {
+    /// Sends the requests of the stripe fetcher that have become possible.
+    pub(super) fn run_fetcher(&mut self) {
+        let mut fetcher = std::mem::take(&mut self.state.fetcher);
+        fetcher.send_requests(self);
+        self.state.fetcher = fetcher;
+    }
+}
+
+impl StripeFetcher {
+    /// The driver writes the stripes of `job` to `workspace`, and reports each as a [`WorkOutput::Decoded`] of `job`.
+    pub fn start_fetch(&mut self, now: Instant, job: JobId, workspace: Workspace) {
+        if self.fetches.values().all(|fetch| fetch.stripe_count == 0) {
+            // The quotas of the holders start again.
+            self.requests.forget_senders();
+            (self.added_bytes, self.received_bytes, self.next_sender, self.next_sort_at) = (0, 0, None, now);
+        }
+        self.fetches.insert(job, Fetch::new(now, workspace));
+    }
+
+    /// Drops the stripes of `job`. The driver keeps the fragments that it has.
+    pub fn end_fetch(&mut self, job: JobId) {
+        self.retain_fetches(|other, _| other != job);
+    }
+
+    /// Ends the fetches that `is_retained` rejects.
+    pub fn retain_fetches(&mut self, is_retained: impl Fn(JobId, Workspace) -> bool) {
+        if self.fetches.extract_if(.., |&job, fetch| !is_retained(job, fetch.workspace)).count() > 0 {
+            self.queued.retain(|transfer| self.fetches.contains_key(&transfer.job));
+            self.open.retain(|open| self.fetches.contains_key(&open.transfer.job));
+            self.submitted.retain(|(job, _), _| self.fetches.contains_key(job));
         }
     }
 
-    pub fn received_bytes(&self) -> u64 {
-        self.received_bytes
+    pub fn get_fetch(&self, job: JobId) -> &Fetch {
+        &self.fetches[&job]
     }
 
-    /// The holders that lacked a listed fragment or sent a corrupt one.
-    pub fn faulty_holders(&self) -> &BTreeSet<HolderId> {
-        &self.faulty_holders
+    fn get_fetch_mut(&mut self, job: JobId) -> &mut Fetch {
+        self.fetches.get_mut(&job).expect("a fetch outlives its stripes")
     }
 
-    /// Adds a stripe that this puller does not already have. The driver has its fragments at `kept_indexes`.
-    pub fn add_stripe(&mut self, stripe: Arc<Stripe>, kept_indexes: Vec<u8>) {
+    /// Adds a stripe that the fetch of `job` does not already have. The driver has its fragments at `kept_indexes`.
+    pub fn add_stripe(&mut self, job: JobId, stripe: Arc<Stripe>, kept_indexes: Vec<u8>, priority: Priority) {
         self.added_bytes += u64::from(stripe.content.size);
-        self.queued.push_back(Transfer::new(stripe, kept_indexes));
-        self.needs_sort = true;
+        self.get_fetch_mut(job).stripe_count += 1;
+        let index = self.queued.partition_point(|queued| queued.priority.reason <= priority.reason);
+        self.queued.insert(index, Transfer::new(job, priority, stripe, kept_indexes));
+        (self.needs_sort, self.has_new_stripes) = (true, true);
     }
 
-    /// Pulls the stripes with `hashes` in this order and before all others, because others cannot be used without them.
-    pub fn prioritize_stripes(&mut self, hashes: impl IntoIterator<Item = Hash>) {
-        self.ranks.extend(hashes.into_iter().zip(0..));
+    /// Does nothing unless the fetch of `job` still pulls the stripe `hash`.
+    pub fn set_priority(&mut self, job: JobId, hash: Hash, priority: Priority) {
+        let blocked = self.fetches.get_mut(&job).into_iter().flat_map(|fetch| &mut fetch.blocked);
+        let open = self.open.iter_mut().map(|open| &mut open.transfer);
+        let mut transfers = open.chain(self.submitted.values_mut()).chain(&mut self.queued).chain(blocked);
+        if let Some(transfer) = transfers.find(|transfer| transfer.get_key() == (job, hash)) {
+            transfer.priority = priority;
+            self.open.sort_by_key(|open| open.transfer.priority.reason);
+            self.queued.make_contiguous().sort_by_key(|transfer| transfer.priority);
+        }
+    }
+
+    /// Returns whether [`Context::run_fetcher`] has not yet seen some stripe.
+    pub fn has_new_stripes(&self) -> bool {
+        self.has_new_stripes
     }
 
     pub fn on_online(&mut self) {
-        self.needs_sort |= !self.blocked.is_empty();
+        self.needs_sort |= self.fetches.values().any(|fetch| !fetch.blocked.is_empty());
     }
 
     pub fn on_offline(&mut self, holder: HolderId) {
-        self.search.on_offline(holder);
+        self.fetches.values_mut().for_each(|fetch| fetch.search.on_offline(holder));
         self.requests.remove_requests(holder).into_iter().for_each(|request| self.return_range(request));
     }
 
-    /// Ignores a response to a request that another puller sent.
+    /// Ignores a response to a request that the fetcher has not sent.
     pub fn on_data(
         &mut self,
         now: Instant,
@@ -141,17 +162,20 @@ impl Puller {
         data: Option<&Bytes>,
     ) {
         let Some(request) = self.requests.complete_request(now, scheduler, holder, request_id) else { return };
-        self.received_bytes += data.map_or(0, Bytes::len) as u64;
+        let Some(fetch) = self.fetches.get_mut(&request.job) else { return };
+        let byte_count = data.map_or(0, Bytes::len) as u64;
+        fetch.received_bytes += byte_count;
+        self.received_bytes += byte_count;
         let data = data.filter(|data| data.len() == request.range.len());
         if data.is_none() {
-            self.record_fault(holder);
+            self.record_fault(request.job, holder);
         }
-        if let Some(transfer) = self.find_open_transfer(request.id.stripe, request_id) {
+        if let Some(transfer) = self.find_open_transfer(&request) {
             transfer.store_range(&request, data);
         }
     }
 
-    /// Ignores a page that this puller has not asked for.
+    /// Ignores a page that no search has asked for.
     pub fn on_inventory(
         &mut self,
         now: Instant,
@@ -160,76 +184,76 @@ impl Puller {
         fragments: &[(FragmentId, Stamp)],
         next: Option<FragmentId>,
     ) {
-        self.needs_sort |= self.search.on_inventory(now, holder, start, fragments.iter().map(|&(id, _)| id), next);
+        for fetch in self.fetches.values_mut() {
+            self.needs_sort |= fetch.search.on_inventory(now, holder, start, fragments.iter().map(|&(id, _)| id), next);
+        }
     }
 
-    pub fn on_decoded(&mut self, hash: Hash) {
-        self.search.on_decoded(hash);
-        self.submitted.remove(&hash);
+    /// Ignores the `output` of any work but the [`Work::CollectFragments`] of a submitted stripe.
+    pub fn on_finished(&mut self, job: JobId, output: &WorkOutput) {
+        match output {
+            WorkOutput::Decoded(hash) if self.submitted.remove(&(job, *hash)).is_some() => {
+                let fetch = self.get_fetch_mut(job);
+                fetch.search.on_decoded(*hash);
+                fetch.stripe_count -= 1;
+            }
+            WorkOutput::Incomplete { hash, kept_indexes } => {
+                if let Some(transfer) = self.submitted.remove(&(job, *hash)) {
+                    self.requeue_incomplete_stripe(transfer, kept_indexes.clone());
+                }
+            }
+            _ => {}
+        }
     }
 
     /// Queues a stripe again for which the driver has only the fragments at `kept_indexes`.
-    pub fn on_incomplete(&mut self, hash: Hash, kept_indexes: Vec<u8>) {
-        let Some(mut transfer) = self.submitted.remove(&hash) else { return };
+    fn requeue_incomplete_stripe(&mut self, mut transfer: Transfer, kept_indexes: Vec<u8>) {
         transfer.tried_indexes.retain(|index| !kept_indexes.contains(index));
         RareState::StripeIncomplete.record();
         transfer.kept_indexes = kept_indexes;
         for location in &transfer.stripe.locations {
             if transfer.tried_indexes.contains(&location.index) {
-                self.record_fault(location.holder);
+                self.record_fault(transfer.job, location.holder);
             }
         }
-        self.queued.push_front(transfer);
+        let index = self.queued.partition_point(|queued| queued.priority.reason < transfer.priority.reason);
+        self.queued.insert(index, transfer);
     }
 
-    pub fn send_requests(&mut self, context: &mut Context) {
+    fn send_requests(&mut self, context: &mut Context) {
+        self.has_new_stripes = false;
         self.requests.cancel_overdue_turns(context).into_iter().for_each(|request| self.return_range(request));
         self.requeue_blocked_stripes(context);
         self.submit_finished_stripes(context);
         while self.open_next_stripe(context) {}
         while self.start_next_turn(context) {}
-        if self.may_search && (self.is_blocked() || self.blocked.is_empty()) {
-            self.search.send_requests(context, &self.blocked);
-        }
-        if !self.blocked.is_empty() {
-            context.schedule_timer(self.next_retry_at.max(context.now + SORT_INTERVAL));
-        }
+        self.fetches.values_mut().for_each(|fetch| fetch.search_blocked_stripes(context));
     }
 
-    pub fn blocked_count(&self) -> usize {
-        self.blocked.len()
+    pub fn sum_missing_bytes(&self, job: JobId) -> u64 {
+        self.iter_unsubmitted(job).chain(&self.get_fetch(job).blocked).map(Transfer::sum_missing_bytes).sum()
     }
 
-    pub fn sum_missing_bytes(&self) -> u64 {
-        let open = self.open.iter().map(|open| &open.transfer);
-        self.queued.iter().chain(open).chain(&self.blocked).map(Transfer::sum_missing_bytes).sum()
-    }
-
-    /// Returns whether stripes are left, and all of them wait for holders.
-    pub fn is_blocked(&self) -> bool {
-        !self.blocked.is_empty() && self.queued.is_empty() && self.open.is_empty() && self.submitted.is_empty()
-    }
-
-    /// Gives the blocked stripes their holders in `manifest`. Drops and returns those that it does not list.
-    pub fn refresh_blocked_stripes(&mut self, manifest: &Manifest) -> Vec<Hash> {
+    /// Gives the blocked stripes of `job` their holders in `manifest`. Drops and returns those that it does not list.
+    pub fn refresh_blocked_stripes(&mut self, job: JobId, manifest: &Manifest) -> Vec<Hash> {
         let mut unlisted = Vec::new();
-        for hash in std::mem::take(&mut self.blocked).iter().map(|transfer| transfer.stripe.hash()) {
-            match manifest.get_stripe(hash) {
-                Some(stripe) => self.add_stripe(stripe.clone(), Vec::new()),
-                None => unlisted.push(hash),
+        for Transfer { stripe, priority, .. } in self.get_fetch_mut(job).take_blocked_stripes(|_| true) {
+            match manifest.get_stripe(stripe.hash()) {
+                Some(listed) => self.add_stripe(job, listed.clone(), Vec::new(), priority),
+                None => unlisted.push(stripe.hash()),
             }
         }
         unlisted
     }
 
-    /// Removes the blocked ones of `hashes`, and returns them as [`Self::add_stripe`] takes them.
-    pub fn take_blocked_stripes(&mut self, hashes: &BTreeSet<Hash>) -> Vec<(Arc<Stripe>, Vec<u8>)> {
-        let transfers = self.blocked.extract_if(.., |transfer| hashes.contains(&transfer.stripe.hash()));
-        transfers.map(|transfer| (transfer.stripe, transfer.kept_indexes)).collect()
+    /// Removes the blocked ones of `hashes` from the fetch of `job`, and returns them with their kept indexes.
+    pub fn take_blocked_stripes(&mut self, job: JobId, hashes: &BTreeSet<Hash>) -> Vec<(Arc<Stripe>, Vec<u8>)> {
+        let transfers = self.get_fetch_mut(job).take_blocked_stripes(|hash| hashes.contains(&hash));
+        transfers.into_iter().map(|transfer| (transfer.stripe, transfer.kept_indexes)).collect()
     }
 
-    /// Returns what each stripe lacks that the online holders cannot complete.
-    pub fn list_shortfalls(&self, presence: &Presence) -> BTreeMap<Hash, Shortfall> {
+    /// Returns what each stripe of `job` lacks that the online holders cannot complete.
+    pub fn list_shortfalls(&self, job: JobId, presence: &Presence) -> BTreeMap<Hash, Shortfall> {
         let create_shortfall = |transfer: &Transfer| {
             let holders = transfer
                 .iter_sources()
@@ -240,43 +264,47 @@ impl Puller {
             let shortfall = Shortfall::find(transfer.required_count(), holders, |holder| presence.is_online(holder))?;
             Some((transfer.stripe.hash(), shortfall))
         };
-        let running =
-            self.queued.iter().chain(self.open.iter().map(|open| &open.transfer)).chain(self.submitted.values());
+        let running = self.iter_unsubmitted(job).chain(self.submitted.values().filter(|transfer| transfer.job == job));
         let retried = running.filter(|transfer| !transfer.retried_indexes.is_empty());
-        self.blocked.iter().chain(retried).filter_map(create_shortfall).collect()
+        self.get_fetch(job).blocked.iter().chain(retried).filter_map(create_shortfall).collect()
     }
 
-    /// Sorts the queue by rank, then scarce stripes first, after adding the blocked stripes to it. The others are
+    /// Iterates over the queued and the open stripes of `job`.
+    fn iter_unsubmitted(&self, job: JobId) -> impl Iterator<Item = &Transfer> {
+        let open = self.open.iter().map(|open| &open.transfer);
+        self.queued.iter().chain(open).filter(move |transfer| transfer.job == job)
+    }
+
+    /// Sorts the queue by priority, then scarce stripes first, after adding the blocked stripes to it. The others are
     /// grouped by their holders, so that each of those has a fragment of many open stripes.
     fn requeue_blocked_stripes(&mut self, context: &mut Context) {
-        if !self.blocked.is_empty() && context.is_due(self.next_retry_at) {
-            for transfer in &mut self.blocked {
-                transfer.retried_indexes = std::mem::take(&mut transfer.tried_indexes);
-            }
-            self.next_retry_at = context.now + BAD_FRAGMENT_RETRY_INTERVAL;
-            self.needs_sort = true;
+        for fetch in self.fetches.values_mut() {
+            self.needs_sort |= fetch.retry_bad_fragments_if_due(context);
         }
-        if self.needs_sort && context.is_due(self.next_sort_at) {
-            self.queued.extend(self.blocked.drain(..));
-            self.queued.iter_mut().for_each(|transfer| self.search.add_sources(context.presence, transfer));
-            // The kept fragments may suffice, if the stripe file that was decoded from them is damaged.
-            while let Some(index) = self.queued.iter().position(|transfer| transfer.required_count() == 0) {
-                let opened_at_request_id = context.allocate_request_id();
-                self.open
-                    .extend(self.queued.remove(index).map(|transfer| OpenTransfer { transfer, opened_at_request_id }));
-            }
-            self.queued.make_contiguous().sort_by_cached_key(|transfer| {
-                let rank = self.ranks.get(&transfer.stripe.hash()).copied().unwrap_or(usize::MAX);
-                let spare_count =
-                    transfer.count_online_sources(context.presence).saturating_sub(transfer.required_count());
-                (rank, spare_count.min(SCARCE_SOURCE_COUNT), get_holder_group(&transfer.stripe))
-            });
-            (self.needs_sort, self.next_sort_at) = (false, context.now + SORT_INTERVAL);
+        if !self.needs_sort || !context.is_due(self.next_sort_at) {
+            return;
         }
+        for (&job, fetch) in &mut self.fetches {
+            self.queued.extend(fetch.blocked.drain(..));
+            for transfer in self.queued.iter_mut().filter(|transfer| transfer.job == job) {
+                fetch.search.add_sources(context.presence, transfer);
+            }
+        }
+        // The kept fragments may suffice, if the stripe file that was decoded from them is damaged.
+        while let Some(index) = self.queued.iter().position(|transfer| transfer.required_count() == 0)
+            && let Some(transfer) = self.queued.remove(index)
+        {
+            self.open_stripe(context, transfer);
+        }
+        self.queued.make_contiguous().sort_by_cached_key(|transfer| {
+            let spare_count = transfer.count_online_sources(context.presence).saturating_sub(transfer.required_count());
+            (transfer.priority, spare_count.min(SCARCE_SOURCE_COUNT), get_holder_group(&transfer.stripe))
+        });
+        (self.needs_sort, self.next_sort_at) = (false, context.now + SORT_INTERVAL);
     }
 
     fn return_range(&mut self, request: Request) {
-        if let Some(transfer) = self.find_open_transfer(request.id.stripe, request.request_id) {
+        if let Some(transfer) = self.find_open_transfer(&request) {
             transfer.return_range(request);
         }
     }
@@ -286,45 +314,49 @@ impl Puller {
             open.transfer.has_enough_fragments() || open.transfer.is_exhausted(context.presence)
         };
         for OpenTransfer { mut transfer, .. } in self.open.extract_if(.., is_finished).collect::<Vec<_>>() {
-            let fragments = transfer.take_fragments();
+            let (fragments, fetch) = (transfer.take_fragments(), self.get_fetch_mut(transfer.job));
             if fragments.is_empty() && transfer.required_count() > 0 {
-                self.search.on_blocked(context.now);
-                self.blocked.push(transfer);
+                fetch.block_stripe(context.now, transfer);
                 continue;
             }
             let (hash, data_count) = (transfer.stripe.hash(), transfer.stripe.data_count);
             let work =
                 Work::CollectFragments { hash, data_count, kept_indexes: transfer.kept_indexes.clone(), fragments };
-            context.start_work(self.job, self.workspace, work);
-            self.submitted.insert(hash, transfer);
+            context.start_work(transfer.job, fetch.workspace, work);
+            self.submitted.insert(transfer.get_key(), transfer);
         }
     }
 
     /// Returns false if the queue is empty or the buffers are full.
     fn open_next_stripe(&mut self, context: &mut Context) -> bool {
-        let buffered = self.open.iter().map(|open| &open.transfer).chain(self.submitted.values());
-        let buffered_bytes: u64 = buffered.map(|transfer| u64::from(transfer.stripe.content.size)).sum();
-        if buffered_bytes >= MAX_BUFFERED_BYTES || self.open.len() >= MAX_OPEN_STRIPES {
-            return false;
-        }
-        let Some(transfer) = self.queued.pop_front() else { return false };
+        let has_buffer = |next: &mut Transfer| {
+            let is_counted = |transfer: &&Transfer| transfer.priority.reason <= next.priority.reason;
+            let open = self.open.iter().map(|open| &open.transfer).filter(is_counted);
+            let buffered = open.clone().chain(self.submitted.values().filter(is_counted));
+            buffered.map(|transfer| u64::from(transfer.stripe.content.size)).sum::<u64>() < MAX_BUFFERED_BYTES
+                && open.count() < MAX_OPEN_STRIPES
+        };
+        let Some(transfer) = self.queued.pop_front_if(has_buffer) else { return false };
         if transfer.is_exhausted(context.presence) {
-            self.search.on_blocked(context.now);
-            self.blocked.push(transfer);
+            self.get_fetch_mut(transfer.job).block_stripe(context.now, transfer);
         } else {
-            let opened_at_request_id = context.allocate_request_id();
-            self.open.push(OpenTransfer { transfer, opened_at_request_id });
+            self.open_stripe(context, transfer);
         }
         true
     }
 
-    fn find_open_transfer(&mut self, hash: Hash, request_id: u64) -> Option<&mut Transfer> {
-        let open = self.open.iter_mut().find(|open| open.transfer.stripe.hash() == hash)?;
-        (request_id > open.opened_at_request_id).then_some(&mut open.transfer)
+    fn open_stripe(&mut self, context: &mut Context, transfer: Transfer) {
+        let index = self.open.partition_point(|open| open.transfer.priority.reason <= transfer.priority.reason);
+        self.open.insert(index, OpenTransfer { transfer, opened_at_request_id: context.allocate_request_id() });
     }
 
-    fn record_fault(&mut self, holder: HolderId) {
+    fn find_open_transfer(&mut self, request: &Request) -> Option<&mut Transfer> {
+        let open = self.open.iter_mut().find(|open| open.transfer.get_key() == (request.job, request.id.stripe))?;
+        (request.request_id > open.opened_at_request_id).then_some(&mut open.transfer)
+    }
+
+    fn record_fault(&mut self, job: JobId, holder: HolderId) {
         self.requests.get_sender_mut(holder).is_avoided = true;
-        self.faulty_holders.insert(holder);
+        self.get_fetch_mut(job).faulty_holders.insert(holder);
     }
 }

@@ -9,12 +9,17 @@ use pallas_wire::time::Instant;
 use rustc_hash::FxHashMap;
 
 use crate::archive::context::Context;
+use crate::archive::effect::JobId;
 use crate::link::scheduler::AirtimeScheduler;
 use crate::link::{Grant, TurnId};
+
+/// A part of a fragment, and the job that fetches its stripe.
+pub(super) type FragmentRange = (JobId, FragmentId, Range<u32>);
 
 #[derive(Clone)]
 pub(super) struct Request {
     pub request_id: u64,
+    pub job: JobId,
     pub holder: HolderId,
     pub id: FragmentId,
     pub range: Range<u32>,
@@ -48,27 +53,26 @@ impl RequestTable {
         self.senders.entry(holder).or_default()
     }
 
+    pub fn forget_senders(&mut self) {
+        self.senders.clear();
+    }
+
     pub fn has_turn(&self, holder: HolderId) -> bool {
         self.turns.values().any(|&(other, _)| other == holder)
     }
 
-    pub fn start_turn(
-        &mut self,
-        context: &mut Context,
-        holder: HolderId,
-        grant: Grant,
-        ranges: Vec<(FragmentId, Range<u32>)>,
-    ) {
-        let byte_count = ranges.iter().map(|(_, range)| range.len() as u64).sum();
+    pub fn start_turn(&mut self, context: &mut Context, holder: HolderId, grant: Grant, ranges: Vec<FragmentRange>) {
+        let byte_count = ranges.iter().map(|(.., range)| range.len() as u64).sum();
         let turn = context.link.start_turn(context.now, grant, byte_count);
         context.schedule_timer(context.link.scheduler.get_deadline(turn));
         self.turns.insert(turn, (holder, ranges.len()));
         let mut end_offset = 0;
-        for (id, range) in ranges {
+        for (job, id, range) in ranges {
             let (request_id, length) = (context.allocate_request_id(), range.len() as u32);
             context.send_request(holder, HolderRequest::Read { request_id, id, offset: range.start, length });
             end_offset += u64::from(length);
-            self.requests.insert(request_id, Request { request_id, holder, id, range, turn: Some(turn), end_offset });
+            self.requests
+                .insert(request_id, Request { request_id, job, holder, id, range, turn: Some(turn), end_offset });
         }
         self.get_sender_mut(holder).requested_bytes += byte_count;
         if context.link.costs.is_slow(holder) {

@@ -5,10 +5,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use pallas_codec::hash::Hash;
 use pallas_wire::stripe::{FragmentLocation, HolderId, Stripe};
 
+use super::Priority;
 use super::requests::{Request, RequestTable};
 use crate::archive::context::Context;
+use crate::archive::effect::JobId;
 use crate::membership::presence::Presence;
 
 /// Fragments whose airtimes differ by less than this factor are equally cheap, so that the upload is spread.
@@ -61,6 +64,8 @@ struct Source {
 }
 
 pub(super) struct Transfer {
+    pub job: JobId,
+    pub priority: Priority,
     pub stripe: Arc<Stripe>,
     /// The indexes of the verified fragments that the driver keeps on disk.
     pub kept_indexes: Vec<u8>,
@@ -72,8 +77,14 @@ pub(super) struct Transfer {
 }
 
 impl Transfer {
-    pub fn new(stripe: Arc<Stripe>, kept_indexes: Vec<u8>) -> Self {
-        Self { stripe, kept_indexes, tried_indexes: Vec::new(), retried_indexes: Vec::new(), buffers: Vec::new() }
+    pub fn new(job: JobId, priority: Priority, stripe: Arc<Stripe>, kept_indexes: Vec<u8>) -> Self {
+        let (tried_indexes, retried_indexes, buffers) = Default::default();
+        Self { job, priority, stripe, kept_indexes, tried_indexes, retried_indexes, buffers }
+    }
+
+    /// Two jobs may fetch the same stripe, each into its own workspace.
+    pub fn get_key(&self) -> (JobId, Hash) {
+        (self.job, self.stripe.hash())
     }
 
     /// The number of fragments still to be handed to the driver.

@@ -1,15 +1,15 @@
 //! Which holder gets the next turn of a pull, and which fragments it sends.
 
 use std::cmp::Reverse;
-use std::ops::Range;
 
 use pallas_wire::airtime::{LONG_SAMPLE_BYTES, SHORT_SAMPLE_BYTES};
-use pallas_wire::stripe::{FragmentId, FragmentLocation, HolderId};
+use pallas_wire::stripe::{FragmentLocation, HolderId};
 
+use super::requests::FragmentRange;
 use super::transfer::Transfer;
-use super::{OpenTransfer, Puller};
+use super::{OpenTransfer, StripeFetcher};
 use crate::archive::context::Context;
-use crate::link::{self, Flow};
+use crate::link::{self, Class, Flow};
 
 /// Few long turns waste less airtime than many short ones. Before the others must have uploaded as much, a device
 /// therefore uploads its *quota*: this multiple of an equal share, or a hundredth of the pull if that is more.
@@ -27,7 +27,7 @@ const MIN_MESSAGES_PER_TURN: u64 = 8;
 /// Adjacent stripes have the same holders, so the search for a long turn tries one in this many.
 const STRIPE_SEARCH_STEP: usize = 24;
 
-impl Puller {
+impl StripeFetcher {
     /// Returns false if no fragment is left to request, or the scheduler grants no turn yet.
     pub(super) fn start_next_turn(&mut self, context: &mut Context) -> bool {
         let preferred = context
@@ -38,7 +38,8 @@ impl Puller {
         let is_selection_new = self.next_sender.is_none();
         self.next_sender = self.next_sender.or_else(|| self.select_sender(context));
         for (holder, max_bytes) in preferred.zip(Some(u64::MAX)).into_iter().chain(self.next_sender) {
-            let transfer = link::Transfer { flow: Flow::Pull, class: self.class, holder, reports_progress: true };
+            let class = self.find_link_class(holder);
+            let transfer = link::Transfer { flow: Flow::Pull, class, holder, reports_progress: true };
             let Some(grant) = context.poll_grant(transfer) else { return false };
             let max_bytes = if context.link.costs.is_probably_slow(holder) { SHORT_SAMPLE_BYTES } else { max_bytes };
             self.next_sender.take_if(|(other, _)| *other == holder);
@@ -53,8 +54,14 @@ impl Puller {
         !is_selection_new
     }
 
-    /// Takes about `max_bytes` of the fragments of `holder`, oldest stripe first.
-    fn take_ranges(&mut self, context: &Context, holder: HolderId, max_bytes: u64) -> Vec<(FragmentId, Range<u32>)> {
+    /// Returns the class of the most urgent stripe that `holder` can send. The less urgent ones fill its turn.
+    fn find_link_class(&self, holder: HolderId) -> Class {
+        let first = self.open.iter().find(|open| open.transfer.sum_unrequested_bytes(holder) > 0).or(self.open.last());
+        first.map_or(Class::Maintenance, |open| open.transfer.priority.reason.get_link_class())
+    }
+
+    /// Takes about `max_bytes` of the fragments of `holder`, in the order of the open stripes.
+    fn take_ranges(&mut self, context: &Context, holder: HolderId, max_bytes: u64) -> Vec<FragmentRange> {
         // Several messages show the progress of a turn.
         let max_range_bytes = (max_bytes / MIN_MESSAGES_PER_TURN)
             .max(LONG_SAMPLE_BYTES)
@@ -78,7 +85,7 @@ impl Puller {
             {
                 let range_bytes = range.len() as u64;
                 byte_count += range_bytes;
-                ranges.push((transfer.stripe.get_fragment_id(location.index), range));
+                ranges.push((transfer.job, transfer.stripe.get_fragment_id(location.index), range));
                 if byte_count + range_bytes > max_bytes || byte_count + max_range_bytes / 2 > max_bytes {
                     return ranges;
                 }
@@ -118,7 +125,7 @@ impl Puller {
         let quota = MIN_QUOTA_BYTES.max((self.added_bytes as f64 * quota_share) as u64);
         let select_holder = |transfer| self.select_holder(context, transfer, quota);
         let (oldest, sender) = transfers.find_map(|transfer| Some((transfer, select_holder(transfer)?)))?;
-        if self.ranks.contains_key(&oldest.stripe.hash()) || self.queued.is_empty() {
+        if oldest.priority.is_ranked() || self.queued.is_empty() {
             return Some(sender);
         }
         let mut senders =

@@ -24,7 +24,6 @@ use self::sealed_source::{Readability, SealedSource};
 use super::Archive;
 use super::context::Context;
 use super::effect::{JobId, Work, WorkError, WorkOutput, Workspace};
-use super::pull::Puller;
 use super::replay::{Replay, SalvagedWrite, is_generated_by_salvage};
 use crate::link::Link;
 use crate::membership::presence::Presence;
@@ -124,10 +123,15 @@ impl Archive {
         }
     }
 
+    /// Returns whether some branch may have sealed writes that the log lacks, and that can still be read.
+    pub fn may_salvage_writes(&self, now: Instant, presence: &Presence) -> bool {
+        self.salvager.sources.values().any(|source| source.may_have_unread_writes(now, &self.state.fetcher, presence))
+    }
+
     /// Names the absent devices that hold missing stripes of the branch with `version`.
     pub fn list_salvage_devices(&self, now: Instant, presence: &Presence, version: Version) -> Vec<String> {
         let restore = self.salvager.sources.get(&version).and_then(|source| source.restore.as_ref());
-        restore.map(|restore| restore.get_status(presence, now).needed_devices).unwrap_or_default()
+        restore.map(|restore| restore.get_status(&self.state.fetcher, presence, now).needed_devices).unwrap_or_default()
     }
 }
 
@@ -194,10 +198,6 @@ impl Salvager {
         }
     }
 
-    pub fn may_find_writes(&self, now: Instant, presence: &Presence) -> bool {
-        self.sources.values().any(|source| source.may_have_unread_writes(now, presence))
-    }
-
     /// Iterates over the branches whose sealed writes are all in the log, until the register says so.
     pub fn iter_finished(&self) -> impl Iterator<Item = (Version, SalvageCounts)> {
         let finished = self.sources.iter().filter(|(_, source)| source.is_finished);
@@ -214,10 +214,6 @@ impl Salvager {
             hashes.extend(restore.manifest.iter_stripes().map(|stripe| stripe.hash()));
         }
         Some(hashes)
-    }
-
-    pub(super) fn iter_pullers(&mut self) -> impl Iterator<Item = &mut Puller> {
-        self.sources.values_mut().filter_map(|source| Some(&mut source.restore.as_mut()?.puller))
     }
 
     pub(super) fn owns_job(&self, job: JobId) -> bool {
@@ -267,6 +263,7 @@ impl Salvager {
     }
 
     pub(super) fn run_due_work(&mut self, context: &mut Context) {
+        context.state.fetcher.retain_fetches(|job, workspace| workspace != Workspace::Salvage || self.owns_job(job));
         self.sources.values_mut().for_each(|source| source.pull_stripes(context));
         self.is_workspace_used |= !self.sources.is_empty();
         if self.get_current_plan().is_none() && !self.replays.values().any(Replay::has_work) {

@@ -11,6 +11,7 @@ use pallas_wire::time::Instant;
 
 use crate::archive::context::Context;
 use crate::archive::effect::SegmentListing;
+use crate::archive::pull::StripeFetcher;
 use crate::archive::restore::{Restore, RestorePurpose};
 use crate::membership::presence::Presence;
 
@@ -34,6 +35,8 @@ pub(super) struct SealedSource {
     awaited_stripes: BTreeSet<Hash>,
     /// `None` before the start, and from a failure until `changed_at` plus the retry delay.
     pub restore: Option<Restore>,
+    /// Whether `restore` could fetch nothing more at the last [`Self::pull_stripes`].
+    is_blocked: bool,
     pub last_read: Readability,
     pub is_finished: bool,
     remaining_stripe_count: usize,
@@ -51,6 +54,7 @@ impl SealedSource {
             fork,
             awaited_stripes,
             restore: None,
+            is_blocked: false,
             last_read,
             is_finished: false,
             remaining_stripe_count: 0,
@@ -60,6 +64,7 @@ impl SealedSource {
 
     pub fn record_failure(&mut self, now: Instant) {
         (self.restore, self.last_read, self.changed_at) = (None, Readability::default(), now);
+        self.is_blocked = false;
     }
 
     pub fn pull_stripes(&mut self, context: &mut Context) {
@@ -72,8 +77,8 @@ impl SealedSource {
             self.restore = Some(Restore::start(context, self.branch.archive.manifest.clone(), purpose));
         }
         let Some(restore) = &mut self.restore else { return };
-        restore.puller.send_requests(context);
         restore.reread_blocked_stripes(context);
+        self.is_blocked = restore.is_blocked(&context.state.fetcher);
         if std::mem::replace(&mut self.remaining_stripe_count, restore.remaining_stripe_count())
             != self.remaining_stripe_count
         {
@@ -83,17 +88,16 @@ impl SealedSource {
 
     /// Returns whether more of the source is being pulled, or will be read without a further stripe.
     pub fn is_readable(&self, now: Instant) -> bool {
-        !self.is_finished && !self.restore.as_ref().is_some_and(Restore::is_blocked)
-            || self.find_unread_segments(now + GAP_TIMEOUT).is_some()
+        !self.is_finished && !self.is_blocked || self.find_unread_segments(now + GAP_TIMEOUT).is_some()
     }
 
     /// Returns false once the log has all that can be read without the devices that are revoked, replaced or unknown.
-    pub fn may_have_unread_writes(&self, now: Instant, presence: &Presence) -> bool {
-        let Some(restore) = self.restore.as_ref().filter(|restore| restore.is_blocked()) else {
+    pub fn may_have_unread_writes(&self, now: Instant, fetcher: &StripeFetcher, presence: &Presence) -> bool {
+        let Some(restore) = self.restore.as_ref().filter(|_| self.is_blocked) else {
             return !self.is_finished;
         };
         let may_return = |holder: &&_| presence.get_device(**holder).is_some_and(|device| !device.is_excluded());
-        let mut shortfalls = restore.list_shortfalls(presence).shortfalls.into_iter();
+        let mut shortfalls = restore.list_shortfalls(fetcher, presence).shortfalls.into_iter();
         let may_complete_stripe = shortfalls
             .any(|shortfall| shortfall.absent_holders.iter().filter(may_return).count() >= shortfall.lacking_count);
         !self.is_finished && (may_complete_stripe || self.find_unread_segments(now + GAP_TIMEOUT).is_some())
@@ -102,8 +106,7 @@ impl SealedSource {
     /// Returns the verified stripes of each segment, if they have more to give than at the last read.
     pub fn find_unread_segments(&self, now: Instant) -> Option<(Readability, Vec<SegmentListing>)> {
         let restore = self.restore.as_ref().filter(|restore| {
-            !self.is_finished
-                && (restore.is_complete() || restore.is_blocked() && now - self.changed_at >= SETTLING_DELAY)
+            !self.is_finished && (restore.is_complete() || self.is_blocked && now - self.changed_at >= SETTLING_DELAY)
         })?;
         let mut listings = restore.manifest.list_segments();
         listings.retain_mut(|listing| {

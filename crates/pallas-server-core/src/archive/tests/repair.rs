@@ -1,6 +1,6 @@
 use super::site::*;
-use crate::archive::ArchiveConfig;
-use crate::archive::status::JobKind;
+use crate::archive::status::{DrillOutcome, JobKind};
+use crate::archive::{AdminRequest, ArchiveConfig, ArchiveEvent, RequestId};
 
 fn get_repair_bytes(site: &Site) -> u64 {
     site.get_status().traffic.get(&JobKind::Repair).copied().unwrap_or(0)
@@ -88,6 +88,24 @@ fn the_server_replaces_its_own_damaged_files() {
     let hash = site.manifest().segments[0].stripes[1];
     let intact = site.live.files.stripes.insert(hash, "damaged".into()).unwrap();
     site.run_until(|site| site.live.files.stripes[&hash] == intact);
+}
+
+#[test]
+fn a_damaged_file_is_fetched_before_the_stripes_of_a_running_drill() {
+    let mut site = Site::start(12);
+    site.seal_stripes(40);
+    let hash = site.manifest().segments[0].stripes[39];
+    let drill = ArchiveEvent::Requested { request: RequestId(1), body: AdminRequest::RunDrill };
+    site.archive.on_event(site.now, &mut site.presence, &mut site.link, drill);
+    site.run_until(|site| site.sum_uploaded_bytes() > 100_000);
+
+    let intact = site.live.files.stripes.insert(hash, "damaged".into()).unwrap();
+    site.archive.on_event(site.now, &mut site.presence, &mut site.link, ArchiveEvent::StripeNeeded(hash));
+    site.run_until(|site| site.live.files.stripes[&hash] == intact);
+
+    assert!(site.sum_uploaded_bytes() < site.get_status().stored_bytes / 4);
+    site.run_until(|site| site.get_status().last_drill.is_some());
+    assert_eq!(site.get_status().last_drill.unwrap().outcome, DrillOutcome::Passed);
 }
 
 #[test]

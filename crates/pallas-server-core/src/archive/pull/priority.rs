@@ -1,0 +1,52 @@
+//! The order in which stripes are fetched.
+
+use crate::link::Class;
+
+/// Why a stripe is fetched, the most urgent reason first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(in crate::archive) enum FetchReason {
+    /// The server cannot serve without it.
+    Rebuild,
+    /// A read waits for it, or soon will.
+    Read,
+    /// Its local file is damaged.
+    Repair,
+    Salvage,
+    /// The server already serves, and completes its copy.
+    Copy,
+    Drill,
+    Prefetch,
+}
+
+impl FetchReason {
+    pub(super) fn get_link_class(self) -> Class {
+        match self {
+            Self::Rebuild => Class::Interactive,
+            Self::Read | Self::Copy => Class::Attachment,
+            Self::Repair | Self::Salvage | Self::Drill | Self::Prefetch => Class::Maintenance,
+        }
+    }
+}
+
+/// The lower of two is fetched first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(in crate::archive) struct Priority {
+    pub reason: FetchReason,
+    rank: usize,
+}
+
+impl Priority {
+    /// For a stripe that may arrive in whichever order makes the turns efficient.
+    pub fn unranked(reason: FetchReason) -> Self {
+        Self { reason, rank: usize::MAX }
+    }
+
+    /// For a stripe without which others cannot be used. It precedes those of `reason` with a higher `rank` or none.
+    pub fn ranked(reason: FetchReason, rank: usize) -> Self {
+        Self { reason, rank }
+    }
+
+    pub(super) fn is_ranked(self) -> bool {
+        self.rank < usize::MAX
+    }
+}
