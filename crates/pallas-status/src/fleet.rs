@@ -282,7 +282,7 @@ mod tests {
             (vec![], "Call the site"),
             (vec![create(1, NOW - 7200, None)], "Call the site"),
             (vec![create(1, 2 * NOW, None)], "correct the server's clock"),
-            (vec![create(1, NOW, None)], "The site has no backup. Ask the site's administrator to set up"),
+            (vec![create(1, NOW, None)], "set up backups"),
             (vec![create(1, NOW, Some(9 * 86_400))], "make a backup"),
             (vec![create(1, NOW - 60, Some(5)), create(2, NOW, None)], "Move the backup disk"),
         ] {

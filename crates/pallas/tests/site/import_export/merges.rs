@@ -147,12 +147,12 @@ fn an_export_that_is_resaved_with_line_feeds_overwrites_no_date() {
     let (site, _primary, devices) = Site::start(7);
     devices[0].save_write("PUT", "patients/1", &json!({"born": "1926-01-31", "seen": "31/01/2026"}));
     write_file(&site, "resaved.csv", "_collection,_id,born,seen\npatients,1,1/31/26,31/01/2026\n");
-    for option in ["--update-columns", "--overwrite"] {
+    for option in ["--update-columns --text seen", "--overwrite --text seen"] {
         site.assert_command_fails(&format!("import --data-dir primary {option} resaved.csv"), "a spreadsheet may have");
     }
     write_file(&site, "edited.csv", "_collection,_id,born,seen\npatients,1,1926-01-30,01/02/2026\n");
-    assert_eq!(run_import(&site, "--data-dir primary --update-columns edited.csv"), [1, 0, 0]);
-    assert_eq!(run_import(&site, "--data-dir primary --update-columns --text born resaved.csv"), [1, 0, 0]);
+    assert_eq!(run_import(&site, "--data-dir primary --update-columns --text seen edited.csv"), [1, 0, 0]);
+    assert_eq!(run_import(&site, "--data-dir primary --update-columns --text * resaved.csv"), [1, 0, 0]);
 }
 
 #[test]
