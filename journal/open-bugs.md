@@ -14,7 +14,7 @@ these by reading or saw them once, and none has a test.
 - A device that took part in a forced recovery does not wait for its own saved write.
 - `salvaged_attachment_conflict` blocked once in five runs on an overloaded machine.
 - A subscription still stops if reads bring over 4% of the cap while the outbox is full, or a new record on a full disk.
-- A `put` whose mark is evicted never conflicts with a deletion. An upload of 0.3.0 of a multiple of 256 KiB can be published again, and the retry of any other is refused.
+- An upload of 0.3.0 of a multiple of 256 KiB can be published again, and the retry of any other is refused.
 - A snapshot of a running process is not detected as a copy.
 - A salvaged marker that retains a record is completed only at the end of its source. Phones before 0.4 keep their cached copy. A blind `put` over the later record is erased, also if its author saw that record in the history.
 - A record that changes during every plan can fail all its corrections.
@@ -29,7 +29,6 @@ these by reading or saw them once, and none has a test.
 - A renamed device owns none of its unread writes from before 0.4.
 - A cached row of 0.3.0 gives a false conflict if its own edit is older than the last 10,000 receipts. If the app has read its deletion on 0.3.0, its photo stays available offline.
 - If fragments have taken the reserve for seals, a subscription that has outgrown a small disk stalls the others.
-- With a large subscription, a phone's own record was once unavailable offline just after its seal.
 - An old disk without room for the manifest blocks a rebuild, and a standby deletes no older copy.
 - If a backup is 32 server starts older than the loss, its unsealed writes count as another branch's, so an offline edit that relies on one conflicts.
 - After an erasure by a server before 0.4, an offline deletion of an attachment that was never saved can remove that of a later record with the same id.
@@ -40,7 +39,6 @@ these by reading or saw them once, and none has a test.
 - With `--defer-attachments`, a rebuild frees an older copy before the new one is complete. `has_safe_margin` trusts holders with silent damage.
 - After an order has given up attachments, `export` does not warn that they lack their bytes.
 - In two runs of one random history, an import and a salvage dropped three of an attachment's four listed overwrites.
-- A patch under a scalar that another device has made an object is `applied`.
 - The import of a history revives erased empty attachments. A drill passes on a deposed server with nothing sealed. A former primary's export may include discarded batches.
 
 No fix was tried for these known issues:
@@ -58,4 +56,4 @@ No fix was tried for these known issues:
 
 Time slots settle six of the seven known seeds with hidden stations, but are [not in the product](uplink-slots.md).
 
-Gaps in the checks: the salvage comparison skips the records that an unapplied batch links to a contested one, so a batch that is wrongly left unapplied exempts itself, and the simulator's rule F5 lets a correction drop an edit that a marker covers. Only a simulated test bounds the bytes that an old disk downloads; the real one bounds those that it writes. Also, the simulator treats keyless markers as equivalent. The answers model does not check the value of `edit_position`.
+Gaps in the checks: the salvage comparison skips the records that an unapplied batch links to a contested one, so a batch that is wrongly left unapplied exempts itself, and the simulator's rule F5 lets a correction drop an edit that a marker covers. Only a simulated test bounds the bytes that an old disk downloads; the real one bounds those that it writes. Also, the simulator treats keyless markers as equivalent.

@@ -23,6 +23,7 @@ pub struct MemoryStorage {
     /// See [`Storage::get_directory_id`].
     pub directory_id: u128,
     pub is_limited_by_disk: bool,
+    pub has_lost_rows: bool,
     #[cfg(test)]
     pub outbox_read_count: std::cell::Cell<usize>,
     pub needs_fsync: bool,
@@ -78,6 +79,10 @@ impl Storage for MemoryStorage {
 
     fn sync_superseding_changes(&mut self) {
         self.needs_fsync |= self.has_superseding_change;
+    }
+
+    fn has_lost_rows(&self) -> bool {
+        self.has_lost_rows
     }
 
     fn get_directory_id(&self) -> u128 {

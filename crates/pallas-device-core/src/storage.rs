@@ -127,6 +127,11 @@ pub trait Storage {
         value.len() as u64
     }
 
+    /// Returns whether this opening of the store has emptied the tables that [must be complete](Table::must_be_complete).
+    fn has_lost_rows(&self) -> bool {
+        false
+    }
+
     /// Returns a value that stays the same for a data directory, and differs for a copy of it.
     fn get_directory_id(&self) -> u128 {
         0

@@ -132,6 +132,11 @@ impl<D: Disk> LogStorage<D> {
         self.log.start_scrub();
     }
 
+    /// Returns whether the pass of [`Self::start_scrub`] needs more calls of [`Self::run_maintenance`].
+    pub fn is_scrub_running(&self) -> bool {
+        self.log.is_scrub_running()
+    }
+
     pub fn get_statistics(&self) -> LogStatistics {
         self.log.get_statistics()
     }
@@ -208,6 +213,10 @@ impl<D: Disk> Storage for LogStorage<D> {
 
     fn sync_superseding_changes(&mut self) {
         self.is_fsync_requested |= self.has_superseding_change;
+    }
+
+    fn has_lost_rows(&self) -> bool {
+        self.get_statistics().has_lost_rows
     }
 
     fn recovery_reserve_bytes(&self) -> u64 {

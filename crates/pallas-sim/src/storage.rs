@@ -213,6 +213,10 @@ impl Storage for SimulatedStorage {
         self.log.sync_superseding_changes();
     }
 
+    fn has_lost_rows(&self) -> bool {
+        self.log.has_lost_rows()
+    }
+
     fn recovery_reserve_bytes(&self) -> u64 {
         self.get_usage().recovery_reserve_bytes()
     }

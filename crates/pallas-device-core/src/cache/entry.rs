@@ -15,6 +15,10 @@ use crate::RecordView;
 /// A precondition on a version that has left [`ReadMarks::overlaid_versions`] disregards no saved write.
 const MAX_OVERLAID_VERSIONS: usize = 16;
 
+/// Stands for a version that the app has seen, but whose number is unknown. No version is lower, and unlike version 0 it
+/// makes a write conflict with a removal.
+pub const LOWEST_VERSION: WritePosition = WritePosition(1);
+
 /// The prefix of the log from which the server computed an answer.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Snapshot {
@@ -68,6 +72,9 @@ pub struct ReadMarks {
     pub overlaid_versions: Vec<WritePosition>,
     /// The position at which the latest read showed the record deleted, or 0. It supersedes the app's puts up to there.
     pub deleted_position: WritePosition,
+    /// Whether the record is in [`LostMarks`](super::lost_marks::LostMarks).
+    #[serde(skip)]
+    pub may_be_incomplete: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -75,6 +82,15 @@ pub struct ReadMarks {
 struct FixedWidthPosition(#[serde(with = "postcard::fixint::le")] u64);
 
 impl ReadMarks {
+    pub fn is_empty(&self) -> bool {
+        self.version.0 == 0 && self.overlaid_versions.is_empty() && self.deleted_position.0 == 0
+    }
+
+    /// Returns whether the app may last have seen a version of the record that these marks do not name.
+    pub fn lacks_version(&self) -> bool {
+        self.may_be_incomplete && self.version.0 == 0 && self.deleted_position.0 == 0
+    }
+
     pub fn record_read(&mut self, &ShownVersion { version, is_overlaid, deleted_position, .. }: &ShownVersion) {
         (self.version, self.deleted_position) = (version, deleted_position);
         self.overlaid_versions.retain(|version| version.0 > 0);
@@ -91,6 +107,8 @@ pub struct ShownVersion {
     pub key: RecordKey,
     version: WritePosition,
     is_overlaid: bool,
+    /// The answer has values of a saved version, and shows none.
+    pub(super) omits_version: bool,
     deleted_position: WritePosition,
 }
 
@@ -102,6 +120,8 @@ pub struct OverlayEffects {
     pub is_replaced: bool,
     /// The oldest version that the author of a pending patch had seen, of those patches that may be rejected.
     patched_version: Option<WritePosition>,
+    /// Such a patch hides a member of a record of which its author had read no version.
+    hides_unread_member: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -193,7 +213,7 @@ impl CacheEntry {
 
     /// Returns whether the entry says nothing about its record.
     pub fn is_empty(&self) -> bool {
-        (&self.state, self.snapshot.position.0, &self.marks) == (&CachedState::Unknown, 0, &ReadMarks::default())
+        self.state == CachedState::Unknown && self.snapshot.position.0 == 0 && self.marks.is_empty()
     }
 
     /// Returns whether a row with `stored` gives the same answers as one with this entry, if at an older position.
@@ -227,21 +247,27 @@ impl CacheEntry {
     /// write must not count as having seen it.
     fn get_shown_version(&self) -> Option<WritePosition> {
         let version = self.state.version()?;
+        if self.overlay.hides_unread_member {
+            return (version > LOWEST_VERSION).then_some(LOWEST_VERSION);
+        }
         Some(version.min(self.overlay.patched_version.unwrap_or(version))).filter(|version| version.0 > 0)
     }
 
     /// Returns what an answer with this entry shows, unless `marks` already say so.
     pub fn find_shown_version(&self, marks: &ReadMarks) -> Option<ShownVersion> {
+        // A read that finds no record supersedes the lost marks, whether or not the device knows of a deletion.
+        let is_deleted = self.is_deleted || (marks.may_be_incomplete && self.state == CachedState::Missing);
         let shown = ShownVersion {
             key: self.key.clone(),
             version: self.get_shown_version().unwrap_or_default(),
             is_overlaid: (self.overlay.has_pending_writes || self.edit_position.is_some())
                 && self.state.value().is_some(),
-            deleted_position: if self.is_deleted { self.snapshot.position } else { WritePosition(0) },
+            omits_version: self.overlay.hides_unread_member && self.state.version() == Some(LOWEST_VERSION),
+            deleted_position: if is_deleted { self.snapshot.position } else { WritePosition(0) },
         };
         let mut updated_marks = marks.clone();
         updated_marks.record_read(&shown);
-        (updated_marks != *marks).then_some(shown)
+        (updated_marks != *marks || shown.omits_version && !marks.may_be_incomplete).then_some(shown)
     }
 
     /// Returns the outbox index from which [`Self::overlay_writes`] needs the record's writes.
@@ -278,7 +304,7 @@ impl CacheEntry {
     }
 
     fn apply_writes(mut self, writes: &[RecordWrite]) -> Result<Self, OperationConflict> {
-        let mut edits = Vec::new();
+        let (mut edits, mut has_unread_patch) = (Vec::new(), false);
         for write in writes {
             let is_effective = match write.receipt {
                 Some(receipt) => receipt.outcome.is_effective(),
@@ -292,6 +318,7 @@ impl CacheEntry {
                 match (change.operation, &self.state) {
                     (Operation::Put | Operation::Delete, _) => {
                         edits.clear();
+                        has_unread_patch = false;
                         self.replace_state(change, *position);
                     }
                     (_, CachedState::Unknown) => {}
@@ -301,9 +328,10 @@ impl CacheEntry {
                         position.inspect(|&position| self.record_saved_edit(write, position));
                         let may_be_rejected = position.is_none() && (write.is_batch || change.if_version.is_some());
                         if may_be_rejected && change.operation == Operation::Patch {
-                            // A read that showed version 0 would let later writes pass over a removal.
                             let read_version = change.read_version.filter(|version| version.0 > 0);
-                            let versions = [self.overlay.patched_version, change.if_version.or(read_version)];
+                            let seen_version = change.if_version.or(read_version);
+                            has_unread_patch |= seen_version.is_none();
+                            let versions = [self.overlay.patched_version, seen_version];
                             self.overlay.patched_version = versions.into_iter().flatten().min();
                         }
                     }
@@ -311,7 +339,9 @@ impl CacheEntry {
             }
         }
         if let CachedState::Present { value, .. } = &mut self.state {
-            *value = apply_operations(Some(value), edits)?.unwrap_or_default();
+            let edited = apply_operations(Some(value), edits)?.unwrap_or_default();
+            self.overlay.hides_unread_member |= has_unread_patch && !has_all_members(&edited, value);
+            *value = edited;
         }
         Ok(self)
     }
@@ -339,7 +369,9 @@ impl CacheEntry {
         };
         self.is_deleted = change.operation == Operation::Delete;
         self.snapshot.position = position.unwrap_or(self.snapshot.position);
-        (self.overlay.is_replaced, self.overlay.patched_version, self.edit_position) = (position.is_none(), None, None);
+        let is_pending = position.is_none();
+        self.overlay = OverlayEffects { has_pending_writes: is_pending, is_replaced: is_pending, ..Default::default() };
+        self.edit_position = None;
     }
 
     /// Returns the version to show under the pending `put`. Its value lacks the writes that its author had not seen.
@@ -376,4 +408,10 @@ impl CacheEntry {
         let (edit_position, has_pending_writes) = (self.edit_position, self.overlay.has_pending_writes);
         Some(RecordView { id: self.key.id, value, version, edit_position, has_pending_writes })
     }
+}
+
+/// Returns whether `record` has each member of `original`, at any depth, with the same value.
+fn has_all_members(record: &Bytes, original: &Bytes) -> bool {
+    let merged = apply_operations(Some(record), [(Operation::Patch, original)]);
+    merged.is_ok_and(|merged| merged.is_some_and(|merged| are_records_equal(&merged, record)))
 }

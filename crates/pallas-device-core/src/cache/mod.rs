@@ -6,6 +6,7 @@
 mod entry;
 mod evictions;
 mod format;
+mod lost_marks;
 mod row_index;
 mod selector;
 mod size_check;
@@ -20,8 +21,11 @@ use pallas_wire::identity::Access;
 use pallas_wire::index::IndexCursor;
 use rand::Rng;
 
-pub(super) use self::entry::{CacheEntry, CachedState, RecordWrite, ShownVersion, Snapshot, split_write};
+pub(super) use self::entry::{
+    CacheEntry, CachedState, LOWEST_VERSION, RecordWrite, ShownVersion, Snapshot, split_write,
+};
 use self::evictions::Evictions;
+use self::lost_marks::LostMarks;
 use self::row_index::RowIndex;
 pub(super) use self::selector::{PageRange, Selector, create_id_row};
 pub(super) use self::subscription::{Slot, Subscription};
@@ -45,6 +49,7 @@ pub(super) struct Cache {
     pub evictions: Evictions,
     /// `None` until the first list.
     row_index: Option<RowIndex>,
+    lost_marks: LostMarks,
     /// The marks for which the store had no space. They replace those of the stored rows.
     unstored_marks: BTreeMap<tables::RowKey, entry::ReadMarks>,
 }
@@ -56,6 +61,7 @@ impl Cache {
         let mut cache = Self {
             salt: salt.unwrap_or_else(|| rng.random()),
             evictions: Evictions::load(storage)?,
+            lost_marks: LostMarks::load(storage)?,
             ..Self::default()
         };
         let legacy_position = load_row(storage, Table::ClientState, LEGACY_ERASED_POSITION_KEY)?;
@@ -63,6 +69,10 @@ impl Cache {
         cache.erased_position =
             legacy_position.or(load_row(storage, Table::ClientState, ERASED_POSITION_KEY)?).unwrap_or_default();
         let has_progress = cache.load_subscriptions(storage)?;
+        // Under another salt, the keys of the lost marks are unknown.
+        if storage.has_lost_rows() || (salt.is_none() && storage.get(Table::ClientState, SALT_KEY) != Ok(None)) {
+            cache.lost_marks.insert_all_keys(storage)?;
+        }
         if salt.is_none() {
             store_row(storage, Table::ClientState, SALT_KEY, &cache.salt)?;
             cache.clear_entries(storage)?;
@@ -77,7 +87,7 @@ impl Cache {
         self.unstored_marks.clear();
         self.evictions.clear(storage)?;
         self.set_erased_position(storage, WritePosition::default())?;
-        clear_table(storage, Table::Cache)?;
+        self.clear_table(storage, Table::Cache)?;
         self.restart_subscriptions(storage)
     }
 
@@ -95,9 +105,11 @@ impl Cache {
         }
         self.row_index = None;
         for table in [Table::Subscribed, Table::Cache] {
-            self.visit_entries(storage, table, |cache, storage, entry| match access.can_read_key(&entry.key) {
-                true => Ok(()),
-                false => storage.delete(table, &cache.compute_row_key(&entry.key)),
+            self.visit_entries(storage, table, |cache, storage, entry| {
+                if access.can_read_key(&entry.key) {
+                    return Ok(());
+                }
+                cache.delete_rows(storage, table, [(cache.compute_row_key(&entry.key).to_vec(), Some(&entry))])
             })?;
         }
         Ok(())
@@ -140,6 +152,9 @@ impl Cache {
         let previous = self.load_own_entry(storage, &shown.key)?;
         let mut entry = previous.clone();
         entry.marks.record_read(shown);
+        if shown.omits_version {
+            self.lost_marks.insert_keys(storage, &[self.compute_row_key(&shown.key)])?;
+        }
         self.store_entry(storage, &previous, entry)
     }
 
@@ -176,10 +191,12 @@ impl Cache {
         let mut entry = self.load_stored_entry(storage, key)?.unwrap_or_else(|| {
             CacheEntry::new(key.clone(), CachedState::Unknown, self.evictions.find_snapshot(key).unwrap_or_default())
         });
-        if !self.unstored_marks.is_empty()
-            && let Some(marks) = self.unstored_marks.get(&self.compute_row_key(key))
-        {
-            entry.marks = marks.clone();
+        if !self.unstored_marks.is_empty() || !self.lost_marks.is_empty() {
+            let row_key = self.compute_row_key(key);
+            if let Some(marks) = self.unstored_marks.get(&row_key) {
+                entry.marks = marks.clone();
+            }
+            entry.marks.may_be_incomplete = self.lost_marks.may_contain(&row_key);
         }
         Ok(entry)
     }
@@ -238,11 +255,6 @@ impl Cache {
 
     fn restart_subscriptions(&mut self, storage: &mut dyn Storage) -> Result<(), StorageError> {
         self.subscriptions.values_mut().for_each(Subscription::reset_progress);
-        clear_table(storage, Table::Subscribed)
+        self.clear_table(storage, Table::Subscribed)
     }
-}
-
-fn clear_table(storage: &mut dyn Storage, table: Table) -> Result<(), StorageError> {
-    storage.mark_superseding_change();
-    storage.list_keys(table, &[], usize::MAX)?.iter().try_for_each(|row_key| storage.delete(table, row_key))
 }

@@ -64,7 +64,7 @@ impl Cache {
             if entry.has_state_of(previous) && !entry.is_empty() {
                 let table = if entry.subscription_mask == 0 { Table::Cache } else { Table::Subscribed };
                 match storage.put(table, &row_key, &FORMAT.encode(&entry)) {
-                    Err(StorageError::Full) => self.retain_marks(row_key, &entry),
+                    Err(StorageError::Full) => self.retain_marks(storage, row_key, &entry)?,
                     result => result?,
                 }
                 return Ok(());
@@ -98,7 +98,7 @@ impl Cache {
             {
                 entry.subscription_mask &= self.get_active_mask();
                 if entry.subscription_mask == 0 {
-                    storage.delete(Table::Subscribed, &row_key)?;
+                    self.delete_rows(storage, Table::Subscribed, [(row_key, Some(&entry))])?;
                 } else if !self.store_with_eviction(storage, Table::Subscribed, &row_key, &entry)? {
                     return Ok(false);
                 }
@@ -113,11 +113,44 @@ impl Cache {
         active.map(|(slot, _)| slot.mask()).sum()
     }
 
-    fn retain_marks(&mut self, row_key: RowKey, entry: &CacheEntry) {
+    pub(super) fn clear_table(&mut self, storage: &mut dyn Storage, table: Table) -> Result<(), StorageError> {
+        storage.mark_superseding_change();
+        for row_key in storage.list_keys(table, &[], usize::MAX)? {
+            let entry = if row_key.len() == ROW_KEY_BYTES { load_entry_row(storage, table, &row_key)? } else { None };
+            self.delete_rows(storage, table, [(row_key, entry.as_ref())])?;
+        }
+        Ok(())
+    }
+
+    /// Deletes `rows` together with their marks. A row without an entry is corrupt, or the progress of a subscription.
+    pub(super) fn delete_rows<'a>(
+        &mut self,
+        storage: &mut dyn Storage,
+        table: Table,
+        rows: impl IntoIterator<Item = (Vec<u8>, Option<&'a CacheEntry>)>,
+    ) -> Result<(), StorageError> {
+        let mut marked_keys = Vec::new();
+        for (row_key, entry) in rows {
+            storage.delete(table, &row_key)?;
+            if entry.is_none_or(|entry| entry.marks.version.0 > 0) {
+                marked_keys.extend(RowKey::try_from(row_key));
+            }
+        }
+        self.lost_marks.insert_keys(storage, &marked_keys)
+    }
+
+    /// Keeps the marks of `entry` in memory, where a restart loses them.
+    fn retain_marks(
+        &mut self,
+        storage: &mut dyn Storage,
+        row_key: RowKey,
+        entry: &CacheEntry,
+    ) -> Result<(), StorageError> {
         if self.unstored_marks.len() >= MAX_UNSTORED_MARKS {
             self.unstored_marks.pop_first();
         }
         self.unstored_marks.insert(row_key, entry.marks.clone());
+        self.lost_marks.insert_keys(storage, (entry.marks.version.0 > 0).then_some(row_key).as_slice())
     }
 
     /// Returns whether `row` fits into `table` after evicting as many other entries as needed.
@@ -160,8 +193,11 @@ impl Cache {
         if let Some(entry) = entry.as_mut().filter(|entry| entry.subscription_mask & self.get_active_mask() != 0) {
             entry.subscription_mask &= self.get_active_mask();
         }
-        if table == Table::Subscribed && entry.is_none() && storage.get(table, row_key) != Ok(None) {
-            self.restart_subscriptions(storage)?;
+        if entry.is_none() && storage.get(table, row_key) != Ok(None) {
+            self.delete_rows(storage, table, [(row_key.to_vec(), None)])?;
+            if table == Table::Subscribed {
+                self.restart_subscriptions(storage)?;
+            }
         }
         Ok(entry)
     }
@@ -181,8 +217,8 @@ impl Cache {
             return storage.delete(Table::Cache, row_key);
         }
         if !self.store_with_eviction(storage, Table::Cache, row_key, &*entry)? {
-            if entry.marks != Default::default() {
-                self.retain_marks(*row_key, entry);
+            if !entry.marks.is_empty() {
+                self.retain_marks(storage, *row_key, entry)?;
             }
             entry.forget_state();
             self.evictions.record_eviction(entry);
@@ -213,8 +249,13 @@ impl Cache {
         let get_priority = |entry: &CacheEntry| (entry.key.collection == INDEX_COLLECTION, entry.snapshot.position);
         sample.sort_by_key(|(entry, _)| entry.as_ref().map(get_priority));
         let eviction_count = sample.len().div_ceil(2);
-        for (entry, row_key) in sample.into_iter().take(eviction_count) {
-            storage.delete(Table::Cache, &row_key)?;
+        sample.truncate(eviction_count);
+        self.delete_rows(
+            storage,
+            Table::Cache,
+            sample.iter().map(|(entry, row_key)| (row_key.clone(), entry.as_ref())),
+        )?;
+        for (entry, _) in sample {
             // No later answer is compared with this row, so it must not return.
             storage.mark_superseding_change();
             if let Some(mut entry) = entry {

@@ -12,7 +12,7 @@ use pallas_wire::write::{Change, MAX_BATCH_CHANGES, MAX_WRITE_BYTES, Receipt, Wr
 use super::Client;
 use super::observation::parse_record_key;
 use super::overlay::read_record_writes;
-use crate::cache::{CacheEntry, RecordWrite, Slot, split_write};
+use crate::cache::{CacheEntry, LOWEST_VERSION, RecordWrite, Slot, split_write};
 use crate::idempotency::RequestDigests;
 use crate::outbox::lacks_read_version;
 use crate::storage::{Storage, StorageError, Table};
@@ -91,7 +91,7 @@ impl Client {
                 change.read_version = self.follows_own_writes(storage, &change.key, expected)?.then_some(expected);
             } else if lacks_read_version(change) {
                 let marks = self.cache.load_entry(storage, &change.key)?.marks;
-                change.read_version = Some(marks.version);
+                change.read_version = Some(if marks.lacks_version() { LOWEST_VERSION } else { marks.version });
                 unread_changes.extend((marks.version.0 == 0).then_some((change, marks.deleted_position)));
             }
         }

@@ -8,6 +8,7 @@ mod erasure;
 mod fixture;
 mod full_store;
 mod power_loss;
+mod read_marks;
 mod reads;
 mod subscriptions;
 mod upgrades;

@@ -95,30 +95,6 @@ fn a_patch_that_may_be_rejected_is_not_shown_under_a_version_that_its_author_has
     }
 }
 
-/// Returns a device with a pending batch that is bound to conflict, and that patches a record which it has not read.
-fn create_author_of_unread_patch() -> Fixture {
-    let mut fixture = Fixture::create_online();
-    fixture.server.save_change(create_change("a", Put, json!({"allergy": "penicillin"})));
-    let changes = ["missing", "a"].map(|id| create_change(id, Patch, json!({"allergy": "nuts"})));
-    fixture.submit_changes(changes.into()).unwrap();
-    fixture
-}
-
-#[test]
-fn a_pending_batch_does_not_hide_the_version_of_an_unread_record() {
-    assert_eq!(read_before_upload(&mut create_author_of_unread_patch()), (json!({"allergy": "nuts"}), Some(1)));
-}
-
-#[test]
-#[should_panic(expected = "open bug")]
-fn a_rejected_batch_hides_no_value_of_an_unread_record_from_a_conditional_write() {
-    let mut fixture = create_author_of_unread_patch();
-    let (_, version) = read_before_upload(&mut fixture);
-    submit_conditional_put(&mut fixture, version.unwrap_or(0));
-    save_outbox(&mut fixture);
-    assert_eq!(fixture.server.log.last().unwrap().outcome, Conflict, "open bug: the write replaces an unseen value");
-}
-
 #[test]
 fn a_read_shows_a_pending_write_that_takes_effect_after_a_rejected_one_of_its_version() {
     let mut fixture = create_reader();

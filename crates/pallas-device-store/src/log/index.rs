@@ -1,6 +1,6 @@
 //! Where the newest record of each row is.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
 use pallas_device_core::storage::Table;
@@ -96,6 +96,13 @@ impl Index {
     /// Iterates over the rows and then the tombstones.
     pub fn iter_entries(&self) -> impl Iterator<Item = (&RowKey, &Entry)> {
         self.rows.iter().chain(&self.tombstones)
+    }
+
+    /// Returns the segments that hold a value of a deleted or replaced row, whether or not that is overwritten.
+    pub fn list_outdated_segments(&self) -> BTreeSet<SegmentId> {
+        let mut segments = BTreeSet::new();
+        segments.extend(self.iter_entries().flat_map(|(_, entry)| &entry.outdated_segments));
+        segments
     }
 
     pub fn get_live_bytes(&self, segment: SegmentId) -> u64 {

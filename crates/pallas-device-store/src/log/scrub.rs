@@ -21,11 +21,20 @@ pub struct Scrub {
 }
 
 impl<D: Disk> Log<D> {
-    /// Starts a pass over all files, which [`Self::run_maintenance`] continues with one file a call.
+    /// Starts a pass, which [`Self::run_maintenance`] continues with one file a call. It omits the files that have only
+    /// current values. A file that an earlier opening has scrubbed costs one read, and no write.
     pub fn start_scrub(&mut self) {
-        let files = BTreeSet::from_iter(self.segments.iter_files().map(|(id, _)| id));
+        let (outdated_segments, segments) = (self.index.list_outdated_segments(), &self.segments);
+        let has_unused_part =
+            |id: &SegmentId| segments.listed.get(id).is_none_or(|segment| segment.end_offset < segment.file_bytes);
+        let files = segments.iter_files().map(|(id, _)| id);
+        let files = BTreeSet::from_iter(files.filter(|id| outdated_segments.contains(id) || has_unused_part(id)));
         self.scrub.visited_files.retain(|id, _| files.contains(id));
         self.scrub.pending_files = files;
+    }
+
+    pub fn is_scrub_running(&self) -> bool {
+        !self.scrub.pending_files.is_empty()
     }
 
     pub(super) fn continue_scrub(&mut self) -> io::Result<()> {

@@ -196,7 +196,9 @@ impl<'a> Driver<'a> {
         loop {
             let machine_deadline = self.engine.as_ref().ok().and_then(|engine| engine.machine.next_deadline());
             let wait_start = self.get_time();
-            let deadlines = [machine_deadline, self.retry_time, self.power_deadline];
+            let has_maintenance = self.engine.as_ref().is_ok_and(|engine| engine.store.has_due_maintenance());
+            let deadlines =
+                [machine_deadline, has_maintenance.then_some(wait_start), self.retry_time, self.power_deadline];
             let deadline = deadlines.into_iter().flatten().fold(wait_start + MAX_WAIT, Instant::min);
             let (mut command, mut event) = (None, None);
             tokio::select! {

@@ -11,8 +11,9 @@ mod row_codec;
 mod tests;
 
 use std::rc::Rc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
+use boot_time::Instant;
 use bytes::Bytes;
 use pallas_device_core::acceptor::load_certified_epoch;
 use pallas_device_core::storage::{Storage, StorageError, Table, Transaction};
@@ -24,8 +25,7 @@ pub use self::files::StoreFiles;
 use self::quota::Quota;
 use crate::StorageStatus;
 
-/// The first scrub is early, because an app may never run for a whole interval.
-const FIRST_SCRUB_DELAY: Duration = Duration::from_secs(60);
+/// Each opening starts a scrub too, because an app may only ever run for seconds.
 const SCRUB_INTERVAL: Duration = Duration::from_secs(3600);
 
 /// The first change after a commit begins a transaction. After any error but `Full` from `put` or `Corrupt` from
@@ -69,7 +69,7 @@ impl Store {
     }
 
     fn from_log(files: &Rc<StoreFiles>, log: LogStorage<DirectoryDisk>) -> Self {
-        let (committed_bytes, next_scrub_time) = (log.table_bytes().iter().sum(), Instant::now() + FIRST_SCRUB_DELAY);
+        let (committed_bytes, next_scrub_time) = (log.table_bytes().iter().sum(), Instant::now());
         Self { files: files.clone(), log, committed_bytes, released_bytes: 0, released_key: None, next_scrub_time }
     }
 
@@ -91,6 +91,11 @@ impl Store {
             overwrite_reserve::provide_reserve(&self.files.directory, quota.segment_bytes());
         }
         self.files.record_result(self.log.run_maintenance(quota.get_max_garbage_bytes(), quota.is_disk_full()))
+    }
+
+    /// Returns whether [`Self::run_maintenance`] is due again without a commit. A full disk postpones the scrub.
+    pub fn has_due_maintenance(&self) -> bool {
+        self.log.is_scrub_running() && !self.get_quota().is_disk_full()
     }
 
     /// Returns whether the open transaction should commit before it takes more work.
@@ -197,6 +202,10 @@ impl Storage for Store {
 
     fn measure_row(&self, table: Table, key: &[u8], value: &[u8]) -> u64 {
         measure_row(table, key, self.files.codec.encode_value(table, value).len())
+    }
+
+    fn has_lost_rows(&self) -> bool {
+        self.log.has_lost_rows()
     }
 
     fn get_directory_id(&self) -> u128 {

@@ -19,9 +19,11 @@ const MIN_OUTBOX_BYTES: u64 = 1 << 20;
 /// The share of the cap, in percent, that receipts and idempotency keys keep in a store without unreserved space.
 const HISTORY_PERCENT: u64 = 8;
 
-/// A cached row up to this size, such as the marks of a deleted record, may take unreserved space up to this share.
-const SMALL_ROW_BYTES: u64 = 512;
-const SMALL_ROW_PERCENT: u64 = 1;
+/// Evictable records may take unreserved space up to this share, also if subscriptions exceed the share of the cache.
+const MIN_CACHE_PERCENT: u64 = 1;
+
+/// On a full disk, a subscribed record may grow by this much at a time.
+const MAX_EDIT_GROWTH_BYTES: u64 = 512;
 
 #[derive(Debug, Default)]
 pub struct Quota {
@@ -127,15 +129,15 @@ impl Quota {
         if table == Table::Subscribed {
             available_bytes = available_bytes.max(self.released_bytes).max(self.get_usage().get_borrowable_bytes());
         }
-        if table == Table::Cache && new_bytes <= SMALL_ROW_BYTES {
-            let share_bytes = (self.cap_bytes / 100 * SMALL_ROW_PERCENT).saturating_sub(self.sum_table_bytes(&[table]));
+        if table == Table::Cache {
+            let share_bytes = (self.cap_bytes / 100 * MIN_CACHE_PERCENT).saturating_sub(self.sum_table_bytes(&[table]));
             available_bytes = available_bytes.max(share_bytes.min(self.get_available_bytes(Table::Subscribed)));
         }
         // Compaction frees the replaced row, so an edit of a subscribed record is no new data.
         let is_edit_on_full_disk = table == Table::Subscribed
             && self.is_limited_by_disk()
             && old_bytes > 0
-            && new_bytes <= old_bytes + SMALL_ROW_BYTES
+            && new_bytes <= old_bytes + MAX_EDIT_GROWTH_BYTES
             && new_bytes + MIN_FREE_DISK_BYTES / 2 <= self.free_disk_bytes;
         let fits_until_commit = self.written_bytes + new_bytes + self.get_overhead_bytes()
             <= self.cap_bytes + self.garbage_reserve_bytes() / 2
@@ -152,10 +154,11 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_large_subscription_leaves_space_for_marks_and_takes_edits_on_a_full_disk() {
+    fn a_large_subscription_leaves_space_for_other_records_and_takes_edits_on_a_full_disk() {
         let mut quota = Quota { free_disk_bytes: 1 << 30, ..Quota::new(16 << 20) };
         quota.table_bytes[Table::Subscribed as usize] = 2 << 20;
-        assert_eq!([100, 1000].map(|size| quota.has_space_for_row(Table::Cache, 0, size)), [true, false]);
+        let has_space = [100, 1000, 200_000].map(|size| quota.has_space_for_row(Table::Cache, 0, size));
+        assert_eq!(has_space, [true, true, false]);
         quota.table_bytes[Table::Cache as usize] = quota.cap_bytes / 100;
         assert!(!quota.has_space_for_row(Table::Cache, 0, 100));
 

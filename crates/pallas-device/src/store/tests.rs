@@ -225,3 +225,35 @@ fn a_full_store_keeps_the_receipt_of_a_released_write() {
     assert_eq!(store.put(Table::Receipts, &other_key, &[7; 40]), Err(StorageError::Full));
     assert_eq!(store.put(Table::Receipts, &released_key, &[7; 40]), Ok(()));
 }
+
+#[test]
+fn short_runs_without_a_commit_overwrite_every_deleted_value() {
+    let directory = TempDir::new().unwrap();
+    let mut store = open_store(directory.path());
+    for index in 0..2000_u32 {
+        store.put(Table::Fragments, &index.to_be_bytes(), &create_value(index)).unwrap();
+        store.commit().unwrap();
+        store.run_maintenance().unwrap();
+    }
+    let deleted_indexes = Vec::from_iter((0..2000_u32).step_by(100));
+    deleted_indexes.iter().for_each(|index| store.delete(Table::Fragments, &index.to_be_bytes()).unwrap());
+    store.commit().unwrap();
+    drop(store);
+    let count_deleted_values = || {
+        let paths = fs::read_dir(directory.path()).unwrap().map(|entry| entry.unwrap().path());
+        let contents =
+            String::from_iter(paths.map(|path| String::from_utf8_lossy(&fs::read(path).unwrap()).into_owned()));
+        deleted_indexes.iter().filter(|index| contents.contains(&format!("patient {index:04}"))).count()
+    };
+    assert_eq!(count_deleted_values(), deleted_indexes.len());
+
+    // Each run ends after it has overwritten values in two files.
+    for _ in 0..deleted_indexes.len() / 2 {
+        let (remaining_count, mut store) = (count_deleted_values(), open_store(directory.path()));
+        while store.has_due_maintenance() && count_deleted_values() + 2 > remaining_count {
+            store.run_maintenance().unwrap();
+        }
+    }
+
+    assert_eq!(count_deleted_values(), 0);
+}

@@ -172,7 +172,7 @@ impl OpenRecord {
         let has_legacy_rules = author.rules == Rules::V0_1;
         let is_checked = change.if_version.is_none() && (!has_legacy_rules || change.operation == Operation::Put);
         let read_version = change.read_version.filter(|_| is_checked);
-        let reader = read_version.map(|read_version| Reader { read_version, ..author });
+        let reader = read_version.map(|read_version| author.with_read_version(read_version));
         let Some(Some((mut has_overwritten, diff))) = catch_panic(|| self.apply_entry(entry, reader, has_legacy_rules))
         else {
             return Ok(Outcome::Conflict);
@@ -227,7 +227,7 @@ impl OpenRecord {
             Operation::Put | Operation::Delete => {
                 // Equal puts that follow a read may be two counts of which one is lost.
                 let follows_read =
-                    entry.operation == Operation::Put && reader.is_some_and(|reader| reader.read_version.0 > 0);
+                    entry.operation == Operation::Put && reader.is_some_and(Reader::may_have_missed_removal);
                 has_overwritten = reader.is_some_and(|reader| self.has_unseen_version(reader))
                     && (has_legacy_rules || follows_read || !self.equals_result(entry));
                 self.start_version(entry);

@@ -23,6 +23,10 @@ pub(super) struct Reader<'a> {
     pub is_tag_shared: bool,
     pub rules: Rules,
     pub read_version: WritePosition,
+    /// See [`pallas_wire::envelope::WriteContext::has_unknown_read_versions`].
+    pub has_unknown_versions: bool,
+    /// The author has read a version that is later than `read_version`, and unknown.
+    pub has_unknown_read: bool,
     pub inherited: &'a InheritedWrites,
 }
 
@@ -35,13 +39,22 @@ impl<'a> Reader<'a> {
             is_tag_shared: admitted.authorization.is_tag_shared,
             rules: admitted.authorization.rules,
             read_version: WritePosition(0),
+            has_unknown_versions: admitted.authorization.rules >= Rules::V0_5
+                && admitted.context.as_ref().is_some_and(|context| context.has_unknown_read_versions),
+            has_unknown_read: false,
             inherited,
         }
     }
 
+    /// Returns this author as the reader of a change that has `read_version`.
+    pub fn with_read_version(self, read_version: WritePosition) -> Self {
+        let has_unknown_read = self.has_unknown_versions && read_version == WritePosition(1);
+        Self { read_version: if has_unknown_read { WritePosition(0) } else { read_version }, has_unknown_read, ..self }
+    }
+
     /// "Not found" has no version, so an author who read nothing else has missed no removal.
     pub fn may_have_missed_removal(self) -> bool {
-        self.read_version > WritePosition(0)
+        self.read_version > WritePosition(0) || self.has_unknown_read
     }
 }
 

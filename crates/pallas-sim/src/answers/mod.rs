@@ -5,6 +5,7 @@
 //! of read.
 
 mod oracle;
+mod outcomes;
 mod workload;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -29,6 +30,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use self::oracle::Oracle;
+use self::outcomes::Outcomes;
 use crate::settings::choose_value;
 use crate::violation::{Check, Violation};
 
@@ -42,6 +44,8 @@ struct Simulation {
     rng: ChaCha8Rng,
     now: Instant,
     is_tracing: bool,
+    /// Whether the app makes some puts conditional on the versions that it was shown.
+    has_preconditions: bool,
     max_page_items: u32,
     client: Client,
     storage: MemoryStorage,
@@ -49,6 +53,7 @@ struct Simulation {
     synced_storage: Option<MemoryStorage>,
     format_level: FormatLevel,
     oracle: Oracle,
+    outcomes: Outcomes,
     sealed_position: WritePosition,
     notice_count: u64,
     requests: Vec<ClientRequest>,
@@ -57,13 +62,14 @@ struct Simulation {
     reads: BTreeMap<ReadId, (Read, BTreeMap<String, usize>)>,
 }
 
-/// Runs `seed` four times. In the second run the server's pages are short, so that a subscription loads in several steps.
-/// The last two have the rules of format level 4, and in the third each restart is a power loss.
+/// Runs `seed` five times. In the second run the server's pages are short, so that a subscription loads in several steps.
+/// The next two have the rules of format level 4, and in the third each restart is a power loss. The last has level 5.
 pub(crate) fn check_answers(seed: u64, is_tracing: bool) -> Result<(), Violation> {
     run_simulation(seed, u32::MAX, FormatLevel::V0_3, false, is_tracing)?;
     run_simulation(seed, 1 + (seed % 3) as u32, FormatLevel::V0_3, false, is_tracing)?;
     run_simulation(seed, 1 << (seed % 4), FormatLevel::V0_4, true, is_tracing)?;
-    run_simulation(seed, 2 << (seed % 4), FormatLevel::V0_4, false, is_tracing)
+    run_simulation(seed, 2 << (seed % 4), FormatLevel::V0_4, false, is_tracing)?;
+    run_simulation(seed, 2 << (seed % 4), FormatLevel::V0_5, false, is_tracing)
 }
 
 fn run_simulation(
@@ -80,11 +86,13 @@ fn run_simulation(
         rng,
         now: Instant::default(),
         is_tracing,
+        has_preconditions: format_level >= FormatLevel::V0_5,
         max_page_items,
         synced_storage: has_power_losses.then(|| storage.clone()),
         format_level,
         storage,
         oracle: Oracle::default(),
+        outcomes: Outcomes::default(),
         sealed_position: WritePosition(0),
         notice_count: 0,
         requests: Vec::new(),
@@ -94,7 +102,8 @@ fn run_simulation(
     simulation.print_trace(format_args!("the cache holds {:?} bytes", simulation.storage.cache_capacity_bytes));
     simulation.oracle.has_evictions = simulation.storage.cache_capacity_bytes.is_some();
     simulation.save_foreign_write(vec![workload::create_index_definition()]);
-    (0..STEP_COUNT).try_for_each(|_| simulation.run_step()).map_err(|failure| Violation {
+    let result = (0..STEP_COUNT).try_for_each(|_| simulation.run_step());
+    result.and_then(|()| Ok(simulation.outcomes.check_log(&simulation.oracle.log)?)).map_err(|failure| Violation {
         check: Check::Rule("W5"),
         time: simulation.now.0,
         description: failure.to_string(),
@@ -153,10 +162,14 @@ impl Simulation {
     }
 
     fn submit_own_write(&mut self) -> Result<(), Failure> {
-        let changes = workload::generate_changes(&mut self.rng);
+        let mut changes = workload::generate_changes(&mut self.rng);
+        if self.has_preconditions && self.oracle.own_writes.len().is_multiple_of(2) {
+            self.outcomes.add_precondition(&mut changes);
+        }
         let request = WriteRequest { changes: changes.clone(), ..WriteRequest::default() };
         let write_id = self.client.submit_write(&mut self.storage, request)?;
         self.print_trace(format_args!("the app writes {write_id}: {changes:?}"));
+        self.outcomes.record_write(write_id, &changes);
         self.oracle.own_writes.push((write_id, changes));
         Ok(())
     }
@@ -218,6 +231,7 @@ impl Simulation {
             .check_answer(&read, &start_lengths, &output)
             .map_err(|reason| format!("{reason}: {output:?} for {read:?}"))?;
         self.print_trace(format_args!("the answers so far need positions {:?}", self.oracle.min_lengths));
+        self.outcomes.record_answer(&read.query, &output.value);
         self.client.record_read(&mut self.storage, &output.shown_versions)?;
         if let ReadValue::Records(Page { next: Some(next), .. }) = output.value {
             self.start_read(workload::continue_read(read, next)?)?;
@@ -301,6 +315,7 @@ impl Simulation {
             self.synced_storage.iter().for_each(|synced| self.storage = synced.clone());
             self.client = load_client(&mut self.storage, &mut self.rng);
             if self.synced_storage.is_some() {
+                self.outcomes.forget_versions();
                 self.oracle
                     .record_power_loss(|id| self.client.find_write(&self.storage, id) == Ok(Some(WriteState::Pending)));
             }

@@ -91,6 +91,15 @@ impl Oracle {
 
     /// Requires that a record which names no later write has exactly the value of its version.
     fn check_version(&self, record: &RecordView) -> Result<(), String> {
+        let is_own_edit = |entry: &LogEntry| {
+            (&*entry.device, &entry.key.id) == ("own", &record.id)
+                && entry.outcome.is_effective()
+                && Some(entry.position) > record.version
+        };
+        if record.edit_position.is_some_and(|position| !self.log.get(position.0 as usize - 1).is_some_and(is_own_edit))
+        {
+            return Err(format!("the `edit_position` of {} is no own write after its version", record.id));
+        }
         if record.has_pending_writes || record.edit_position.is_some() {
             return Ok(());
         }
