@@ -7,7 +7,6 @@ use std::time::Duration;
 use pallas_codec::signing::PublicKey;
 use pallas_wire::acceptor_message::{AcceptorRequest, DeviceReport};
 use pallas_wire::airtime::ByteCost;
-use pallas_wire::compatibility::Feature;
 use pallas_wire::compatibility::Release;
 use pallas_wire::identity::Peer;
 use pallas_wire::ids::{CandidateId, ConnectionId, Epoch, Member};
@@ -170,14 +169,7 @@ impl Context {
         self.sessions.keys().copied().collect()
     }
 
-    /// Drops a cancellation that the device could not decode. Its responses then arrive late.
     pub fn emit_effect(&mut self, effect: Effect) {
-        if let Effect::Send { connection, message } = &effect
-            && message.cancels_reads()
-            && !self.sessions.get(connection).is_some_and(|session| session.peer.supports(Feature::ReadCancellation))
-        {
-            return;
-        }
         self.effects.push_back(effect);
     }
 

@@ -48,6 +48,7 @@ pub enum Headline {
     DrillFailed,
     DrillBlocked,
     ForeignDevices,
+    RefusedDevices,
     Forked,
     HistoryMissing,
     UnsalvagedCopy,
@@ -179,6 +180,11 @@ impl Headline {
                 Warning,
                 "Some devices belong to another history of this site.",
                 "Do not reset them. Tell headquarters.",
+            ),
+            Self::RefusedDevices => (
+                Warning,
+                "Some devices run an app that is too old. Their work is not being saved.",
+                "Update the app on them, and do not reset them.",
             ),
             Self::Forked => (
                 Warning,

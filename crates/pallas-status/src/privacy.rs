@@ -13,6 +13,7 @@ pub fn redact_status(status: &mut ServerStatus) {
     }
     status.needed_devices.iter_mut().for_each(|needed| redact_names(&mut needed.names));
     redact_names(&mut status.foreign_devices);
+    redact_names(&mut status.releases.refused_devices);
     for recovery in &mut status.forced_recoveries {
         redact_names(&mut recovery.excluded_devices);
         redact_names(&mut recovery.salvage_devices);

@@ -120,10 +120,7 @@ impl ServerOverview {
             ("Standbys", if status.standbys.is_empty() { "none".into() } else { status.standbys.join(", ") }),
             ("Revoked keys", status.revoked_keys.len().to_string()),
         ];
-        // The status of a server of 0.2 has no releases.
-        if !status.releases.server.is_empty() {
-            figures.extend(list_release_figures(&status.releases));
-        }
+        figures.extend(list_release_figures(&status.releases));
         figures
     }
 
@@ -270,6 +267,12 @@ fn describe_branch(branch: &BranchStatus) -> Option<Finding> {
     Some(finding.with_devices(&branch.needed_devices))
 }
 
+fn describe_refused_devices(releases: &ReleaseStatus) -> Option<Finding> {
+    let finding =
+        Finding::new(Headline::RefusedDevices).with_details(["They keep that work. Update the app on these:"]);
+    (!releases.refused_devices.is_empty()).then(|| finding.with_devices(&releases.refused_devices))
+}
+
 fn describe_faults(status: &ServerStatus) -> Vec<Finding> {
     let mut findings = Vec::new();
     if let Some(failure) =
@@ -292,6 +295,7 @@ fn describe_faults(status: &ServerStatus) -> Vec<Finding> {
             .with_details(["Do not reset these devices. Tell headquarters about them:"]);
         findings.push(finding.with_devices(&status.foreign_devices));
     }
+    findings.extend(describe_refused_devices(&status.releases));
     findings
 }
 

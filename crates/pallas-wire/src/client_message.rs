@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use pallas_codec::entry::{Outcome, ProducerId, WriteId, WritePosition};
+use pallas_codec::entry::{ProducerId, WriteId, WritePosition};
 use serde::{Deserialize, Serialize};
 
 use crate::airtime::ByteCost;
@@ -13,7 +13,7 @@ use crate::backlog::CompressedWrites;
 use crate::bounded::deserialize_bounded;
 use crate::erasure::{BranchPosition, InformedWrites, UntaggedPosition};
 use crate::ids::BranchId;
-use crate::query::{Query, QueryAnswer, QueryResult};
+use crate::query::{Query, QueryAnswer};
 use crate::transport::Priority;
 use crate::untagged_producers::UntaggedProducers;
 use crate::write::{Receipt, Write};
@@ -186,31 +186,6 @@ impl RequestPace {
 }
 
 impl ClientReply {
-    /// Replaces the outcome `erased` by `conflict`, for a device that cannot decode it.
-    pub fn downgrade_outcomes(&mut self) {
-        let downgrade_outcome = |outcome: &mut Outcome| {
-            if *outcome == Outcome::Erased {
-                *outcome = Outcome::Conflict;
-            }
-        };
-        match self {
-            Self::Logged { receipts } | Self::Saved { receipts, .. } => {
-                receipts.iter_mut().for_each(|receipt| downgrade_outcome(&mut receipt.outcome))
-            }
-            Self::Read { result: Ok(read), .. } => match &mut read.answer.result {
-                Ok(QueryResult::Receipt(Some(receipt))) => downgrade_outcome(&mut receipt.outcome),
-                Ok(QueryResult::Entries(page)) => {
-                    page.items.iter_mut().for_each(|entry| downgrade_outcome(&mut entry.outcome))
-                }
-                Ok(QueryResult::Conflicts(page)) => {
-                    page.items.iter_mut().for_each(|conflict| downgrade_outcome(&mut conflict.entry.outcome))
-                }
-                _ => {}
-            },
-            _ => {}
-        }
-    }
-
     pub fn priority(&self) -> Priority {
         match self {
             Self::Read { .. } => Priority::Write,

@@ -31,10 +31,6 @@ impl Release {
         <Self as strum::VariantArray>::VARIANTS.iter().rev().copied()
     }
 
-    pub fn supports(self, feature: Feature) -> bool {
-        self >= feature.get_first_release()
-    }
-
     /// Returns the highest level of a site that a server of this release can rebuild.
     pub const fn get_format_level(self) -> FormatLevel {
         match self {
@@ -42,51 +38,6 @@ impl Release {
             Self::V0_3 => FormatLevel::V0_3,
             Self::V0_4 => FormatLevel::V0_4,
             Self::V0_5 => FormatLevel::V0_5,
-        }
-    }
-}
-
-/// A message or behaviour that a node uses only on a connection that has negotiated it. It is never serialized.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Feature {
-    /// Small messages travel as datagrams beside QUIC.
-    Exchange,
-    /// `AcceptorResponse::OtherServers`.
-    ServerReleases,
-    /// `HolderRequest::CancelReads`.
-    ReadCancellation,
-    /// `ClientRequest::{RequestTurn, Turn}` and `ClientReply::{TurnGranted, SetPace}`.
-    BacklogTurns,
-    /// `Outcome::Erased`, and `ClientReply::AskKnownErasures` with its answer.
-    ErasedWrites,
-    /// `AcceptorRequest::DeleteExtents`.
-    ExtentDeletion,
-    /// `AcceptorResponse::IncompatibleServers`.
-    IncompatibleServers,
-    /// `AcceptorRequest::AcceptAndRetain` and `DeviceMessage::RetainedValue`.
-    RetainedValues,
-    /// `ClientReply::StoreTagShared`.
-    SharedStoreTags,
-    /// `DeviceMessage::MemberReport`.
-    MemberKeys,
-    /// `ClientRequest::{FindSharedPosition, CheckSalvage, TaggedKnownErasures}`, with their answers.
-    SharedPositions,
-}
-
-impl Feature {
-    fn get_first_release(self) -> Release {
-        match self {
-            Self::Exchange
-            | Self::ServerReleases
-            | Self::ReadCancellation
-            | Self::BacklogTurns
-            | Self::ErasedWrites
-            | Self::ExtentDeletion => Release::V0_3,
-            Self::IncompatibleServers
-            | Self::RetainedValues
-            | Self::SharedStoreTags
-            | Self::MemberKeys
-            | Self::SharedPositions => Release::V0_4,
         }
     }
 }
@@ -100,9 +51,9 @@ pub struct FormatLevel(pub u32);
 impl FormatLevel {
     /// The level of a genesis value. The site's first commit replaces it.
     pub const UNSET: Self = Self(0);
-    /// The lowest level that this build writes.
     pub const V0_2: Self = Self(2);
     pub const V0_3: Self = Self(3);
+    /// The lowest level that this build writes. The first commit of an epoch raises a lower one to it.
     pub const V0_4: Self = Self(4);
     pub const V0_5: Self = Self(5);
     pub const CURRENT: Self = Release::CURRENT.get_format_level();
@@ -110,7 +61,7 @@ impl FormatLevel {
     /// Returns the oldest release that can rebuild a site of this level.
     pub fn get_first_release(self) -> Release {
         Release::iter_newest_first()
-            .filter(|release| release.get_format_level() >= self)
+            .filter(|release| release.is_supported() && release.get_format_level() >= self)
             .min()
             .unwrap_or(Release::CURRENT)
     }

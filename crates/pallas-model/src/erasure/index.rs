@@ -15,8 +15,6 @@ pub struct Erasure {
     pub position: WritePosition,
     pub write_id: WriteId,
     pub time_ms: i64,
-    /// See [`ErasureMarker::logs_backlogs`].
-    pub logs_backlogs: bool,
     origins: Vec<BranchPosition>,
     /// The markers with which other branches erased the same record independently.
     equivalents: Vec<BranchPosition>,
@@ -64,9 +62,8 @@ impl ErasureIndex {
         for &erased_position in &marker.erased_positions {
             Arc::make_mut(&mut self.erased_entries).insert(erased_position, position);
         }
-        let (logs_backlogs, origins) = (marker.logs_backlogs, marker.origins.clone());
-        let erasure =
-            Arc::new(Erasure { position, write_id, time_ms, logs_backlogs, origins, equivalents: Vec::new() });
+        let origins = marker.origins.clone();
+        let erasure = Arc::new(Erasure { position, write_id, time_ms, origins, equivalents: Vec::new() });
         let parse_digest = |digest: &String| u64::from_str_radix(digest, 16).ok();
         for (prefix, owner) in &marker.owner_digests {
             Arc::make_mut(&mut self.owner_digests).extend(parse_digest(prefix).zip(parse_digest(owner)));

@@ -116,7 +116,7 @@ pub(super) fn evaluate_readiness(
             redundancy.stored_bytes,
         ),
         stable_device_count,
-        min_spare_release: presence.get_min_spare_release(context.state.format_level).to_string(),
+        min_spare_release: context.state.format_level.get_first_release().to_string(),
         stored_bytes: redundancy.stored_bytes,
         capacity_bytes: redundancy.capacity_bytes,
         expansion: redundancy.expansion(),

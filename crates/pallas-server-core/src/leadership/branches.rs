@@ -102,19 +102,6 @@ impl Leadership {
         self.proposer.unproposed_ancestors = select_ancestors(&current, states);
     }
 
-    /// Returns whether the device on `connection` comes from a branch whose sealed writes are being salvaged. It may have
-    /// released some of them from its outbox, so an answer could lack its own writes (rule F6).
-    pub(super) fn is_awaiting_salvage(&self, context: &Context, connection: ConnectionId) -> bool {
-        let (Some(&previous_branch), Phase::Serving(service)) = (self.previous_branches.get(&connection), &self.phase)
-        else {
-            return false;
-        };
-        let recorded = self.proposer.newest_value().branches.iter();
-        let unfinished = recorded.filter(|branch| !branch.is_base() && !branch.missing_ranges.is_empty());
-        let mut versions = unfinished.map(|branch| &branch.version).chain(self.proposer.unproposed_branches.keys());
-        versions.any(|version| version.epoch.branch() == previous_branch) && !service.salvage.is_stalled(context)
-    }
-
     /// Tells the device on `connection` if a salvage may still log sealed writes, so that it keeps waiting (rule F6).
     ///
     /// A device that an order has given up may hold a state which the register does not record.

@@ -26,7 +26,7 @@ use pallas_wire::client_message::{ClientReply, ClientRequest, ReadRefusal, SiteS
 use pallas_wire::epoch_certificate::{AbridgedCertificate, EpochCertificate};
 use pallas_wire::erasure::BranchPosition;
 use pallas_wire::holder_message::HolderResponse;
-use pallas_wire::ids::{BranchId, ConnectionId, Epoch, Member};
+use pallas_wire::ids::{ConnectionId, Epoch, Member};
 use pallas_wire::message::{DeviceBody, ServerBody};
 use pallas_wire::register::{LossReport, RegisterValue, Version};
 use pallas_wire::simulation::RareState;
@@ -87,8 +87,6 @@ pub(crate) struct Leadership {
     value_requests: BTreeMap<ConnectionId, bool>,
     /// The same for their membership.
     membership_requests: BTreeMap<ConnectionId, bool>,
-    /// For each connection of a device that has rejoined from another branch, that branch.
-    previous_branches: BTreeMap<ConnectionId, BranchId>,
     /// For each source of salvage whose writes are all in the log, a position that covers them.
     salvage_end_positions: BTreeMap<Version, WritePosition>,
     /// Measures all traffic of the rebuild.
@@ -141,7 +139,6 @@ impl Leadership {
             retry_times: BTreeMap::new(),
             value_requests: BTreeMap::new(),
             membership_requests: BTreeMap::new(),
-            previous_branches: BTreeMap::new(),
             salvage_end_positions: BTreeMap::new(),
             link_meter: ProgressMeter::default(),
             heartbeat_time: None,
@@ -216,10 +213,6 @@ impl Leadership {
             && !report.epochs.certified.collides_with(epoch)
             && std::mem::replace(&mut session.certified_epoch, epoch) != epoch
         {
-            let previous_branch = report.epochs.certified.branch();
-            if report.genesis.is_some() && previous_branch != epoch.branch() && !self.is_generation_unstarted() {
-                self.previous_branches.insert(connection, previous_branch);
-            }
             let request = if report.epochs.certified == epoch {
                 AcceptorRequest::Certify(None)
             } else if report.voter_sets_hash == Some(self.abridged_certificate.voter_sets_hash) {
@@ -311,8 +304,6 @@ impl Leadership {
             self.notices.record_first_write(context, connection);
         }
         let is_revoked = self.is_revoked(context, connection);
-        let is_refused =
-            is_revoked || matches!(request, ClientRequest::Read(_)) && self.is_awaiting_salvage(context, connection);
         let get_knowledge = |known: BranchPosition| (known, self.proposer.find_shared_position(known.branch));
         match (request, &mut self.phase, &self.replicator) {
             (ClientRequest::WatchSaved(position), ..) => {
@@ -334,7 +325,7 @@ impl Leadership {
             (ClientRequest::TaggedKnownErasures { write_id, known }, Phase::Serving(service), _) => {
                 service.record_known_erasures(connection, write_id, Some(get_knowledge(known)));
             }
-            (request, Phase::Serving(service), Some(replicator)) if !is_refused => {
+            (request, Phase::Serving(service), Some(replicator)) if !is_revoked => {
                 service.handle_request(context, &self.roster, replicator, connection, request);
             }
             (ClientRequest::Read(request), ..) => {
@@ -351,7 +342,6 @@ impl Leadership {
         self.notices.remove_connection(connection);
         self.value_requests.remove(&connection);
         self.membership_requests.remove(&connection);
-        self.previous_branches.remove(&connection);
         if let Phase::Serving(service) = &mut self.phase {
             service.remove_connection(connection);
         }

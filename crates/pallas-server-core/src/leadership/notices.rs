@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use pallas_codec::entry::WritePosition;
 use pallas_wire::client_message::{ClientReply, RestoreProgress, SiteNotice, SiteSpace, SiteState};
-use pallas_wire::compatibility::Feature;
 use pallas_wire::ids::ConnectionId;
 use pallas_wire::time::Instant;
 
@@ -202,18 +201,12 @@ impl Notices {
 
 impl Leadership {
     /// Returns, by the name of each connected device, whether it has confirmed the marker at `position`, and asks the
-    /// others. It omits the devices of release 0.2, whose writes do not depend on a notice.
-    pub fn poll_erasure_confirmations(
-        &mut self,
-        context: &Context,
-        position: WritePosition,
-    ) -> BTreeMap<Arc<str>, bool> {
+    /// others.
+    pub fn poll_erasure_confirmations(&mut self, position: WritePosition) -> BTreeMap<Arc<str>, bool> {
         let mut confirmations = BTreeMap::new();
         let Phase::Serving(service) = &mut self.phase else { return confirmations };
         for (connection, member) in self.roster.iter_connections() {
-            if self.roster.is_active(connection, &member)
-                && self.roster.supports_feature(context, member, Feature::ErasedWrites)
-            {
+            if self.roster.is_active(connection, &member) {
                 *confirmations.entry(self.roster.get_name(&member)).or_insert(true) &=
                     service.poll_erasure_confirmation(connection, position);
             }

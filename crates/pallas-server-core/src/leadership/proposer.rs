@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use pallas_codec::entry::WritePosition;
 use pallas_wire::acceptor_message::{AcceptorRequest, TailTrim};
-use pallas_wire::compatibility::Feature;
 use pallas_wire::ids::{BranchId, Member};
 use pallas_wire::quorum::FAULT_BOUND;
 use pallas_wire::register::branch::Branch;
@@ -222,10 +221,7 @@ impl Proposer {
             && self.unproposed_branches.is_empty();
         let is_recipient = value.membership.is_voter(&member) || is_witness;
         if is_recipient && self.proposal_count > 0 && self.get_accepted_version(&member) < value.version() {
-            let must_retain = (self.must_keep_value(context, roster, member)
-                || self.needs_retained_value(context, roster, member))
-                && roster.supports_feature(context, member, Feature::RetainedValues);
-            if must_retain {
+            if self.must_keep_value(context, roster, member) || self.needs_retained_value(context, roster, member) {
                 self.retaining_members.insert(member);
                 roster.send_request(context, member, AcceptorRequest::AcceptAndRetain(value));
             } else {

@@ -15,14 +15,19 @@ impl Leadership {
         self.reconfiguration.format_level = self.reconfiguration.format_level.max(level);
     }
 
-    /// Returns the level of the epoch's first value. A new site with any node of an older release gets that release's
-    /// level, because its spares may be as old.
+    /// Returns the level of the epoch's first value, which is one that this build writes. A new site with any node of the
+    /// previous release gets that release's level, because its spares may be as old.
     pub(super) fn select_first_format_level(&self, context: &Context) -> FormatLevel {
         if self.reconfiguration.format_level != FormatLevel::UNSET {
-            return self.reconfiguration.format_level.max(FormatLevel::V0_2);
+            return self.reconfiguration.format_level.max(FormatLevel::V0_4);
         }
         let servers = self.list_other_servers(context).into_values().flatten();
-        let oldest = context.sessions.values().map(|session| session.peer.release).chain(servers).min();
+        let oldest = context
+            .sessions
+            .values()
+            .map(|session| session.peer.release)
+            .chain(servers.filter(|release| release.is_supported()))
+            .min();
         let older = oldest.filter(|&release| release < Release::CURRENT);
         older.map_or(context.config.archive.max_format_level, Release::get_format_level)
     }
@@ -40,7 +45,7 @@ impl Leadership {
         names.into_iter().filter(|name| !outdated.contains(name)).cloned().collect()
     }
 
-    /// Lists the servers that voters are connected to. A release is `None` if only voters of 0.2 report the server.
+    /// Lists the servers that voters are connected to. A release is `None` until its report has arrived.
     pub fn list_other_servers(&self, context: &Context) -> BTreeMap<Arc<str>, Option<Release>> {
         let names = self.iter_voter_sessions(context).flat_map(|session| &session.standbys);
         let releases = self.iter_voter_sessions(context).flat_map(|session| &session.other_servers);
@@ -55,8 +60,7 @@ impl Leadership {
 
     /// Lists the running servers that are too old to rebuild the site.
     pub(super) fn list_outdated_servers(&self, context: &Context) -> Vec<Arc<str>> {
-        let level = self.value().membership.format_level;
-        let is_outdated = |release: Release| release < context.presence.get_min_spare_release(level);
+        let is_outdated = |release: Release| release < self.value().membership.format_level.get_first_release();
         let servers = self.list_other_servers(context).into_iter();
         let names = servers.filter(|(_, release)| release.is_some_and(is_outdated)).map(|(name, _)| name);
         names.chain(self.list_incompatible_servers(context)).collect()

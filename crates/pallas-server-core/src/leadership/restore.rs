@@ -6,7 +6,7 @@ use std::mem::take;
 use pallas_codec::entry::WriteId;
 use pallas_model::erasure::ErasureIndex;
 use pallas_wire::acceptor_message::{AcceptorRequest, UnlistedExtents};
-use pallas_wire::compatibility::Feature;
+use pallas_wire::compatibility::FormatLevel;
 use pallas_wire::forced_recovery::RecoveryRequest;
 use pallas_wire::ids::Member;
 use pallas_wire::quorum::{Ensemble, MIN_ENSEMBLE_SIZE};
@@ -130,7 +130,7 @@ impl Leadership {
     pub(super) fn delete_abandoned_copies(&mut self, context: &mut Context, member: Member) {
         let (Phase::CommittingRestorePoint(_), Some(replicator)) = (&self.phase, &self.replicator) else { return };
         self.is_copy_refused |= !replicator.is_drained();
-        if replicator.is_drained() || !self.roster.supports_feature(context, member, Feature::ExtentDeletion) {
+        if replicator.is_drained() {
             return;
         }
         let is_branch_unproposed = self.certificate.order.is_some()
@@ -223,7 +223,10 @@ impl Leadership {
         if self.certificate.order.is_some() {
             RareState::ForcedRecovery.record();
         }
-        if self.certificate.membership.version.epoch.generation < self.epoch().generation {
+        let adopted = &self.certificate.membership;
+        let is_level_raised =
+            adopted.format_level != FormatLevel::UNSET && adopted.format_level < self.value().membership.format_level;
+        if adopted.version.epoch.generation < self.epoch().generation || is_level_raised {
             self.announce_membership(context);
         }
     }
@@ -232,7 +235,7 @@ impl Leadership {
         let Phase::ApplyingTail { ref mut tail, raw_bytes } = self.phase else { return };
         let tail = take(tail);
         tracing::info!(epoch = u64::from(self.epoch()), "serving");
-        // The next manifest stores the marks, unless the format level is below 0.4.
+        // The next manifest stores the marks.
         if self.value().has_archive_of_base()
             || !self.value().loss_reports.is_empty() && context.archive.has_stripe_without_holder(&context.presence)
         {

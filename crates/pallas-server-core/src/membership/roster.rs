@@ -7,7 +7,6 @@ use std::time::Duration;
 use pallas_codec::hash::Hash;
 use pallas_wire::acceptor_message::AcceptorRequest;
 use pallas_wire::client_message::ClientReply;
-use pallas_wire::compatibility::Feature;
 use pallas_wire::holder_message::HolderRequest;
 use pallas_wire::identity::Peer;
 use pallas_wire::ids::{ConnectionId, Epoch, Member};
@@ -315,11 +314,6 @@ impl Roster {
     }
 
     /// Drops `body` if `member` is not connected.
-    pub fn supports_feature(&self, context: &impl RosterContext, member: Member, feature: Feature) -> bool {
-        let peer = self.contacts.get(&member).and_then(|contact| context.get_peer(contact.connection));
-        peer.is_some_and(|peer| peer.supports(feature))
-    }
-
     pub fn send_body(&self, context: &mut impl RosterContext, member: Member, body: ServerBody) {
         if let Some(contact) = self.contacts.get(&member) {
             context.send_fenced(contact.connection, self.epoch, body);
@@ -331,10 +325,7 @@ impl Roster {
     }
 
     /// Drops `reply` if `connection` has closed.
-    pub fn send_reply(&self, context: &mut impl RosterContext, connection: ConnectionId, mut reply: ClientReply) {
-        if context.get_peer(connection).is_some_and(|peer| !peer.supports(Feature::ErasedWrites)) {
-            reply.downgrade_outcomes();
-        }
+    pub fn send_reply(&self, context: &mut impl RosterContext, connection: ConnectionId, reply: ClientReply) {
         if self.members.contains_key(&connection) {
             context.send_fenced(connection, self.epoch, ServerBody::Client(reply));
         }

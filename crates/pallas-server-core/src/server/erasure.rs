@@ -53,7 +53,7 @@ impl Server {
     /// `position` (rule E4). The others are asked.
     pub fn poll_erasure_confirmations(&mut self, position: WritePosition) -> BTreeMap<Arc<str>, bool> {
         let leadership = self.leadership.as_mut();
-        leadership.map(|leadership| leadership.poll_erasure_confirmations(&self.context, position)).unwrap_or_default()
+        leadership.map(|leadership| leadership.poll_erasure_confirmations(position)).unwrap_or_default()
     }
 
     /// Offers `writes` for the log (rule E1). They are dropped unless the server serves in `epoch`.

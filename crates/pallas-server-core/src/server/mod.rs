@@ -11,6 +11,7 @@ mod store_copies;
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -59,6 +60,8 @@ pub struct Server {
     order_refused_since: Option<Instant>,
     /// The revocations that came with orders. Each epoch of this server commits those that its value lacks.
     ordered_revocations: RevocationList,
+    /// The names of the connected devices whose release is too old. They have no session (rule U1).
+    refused_devices: BTreeMap<ConnectionId, Arc<str>>,
     fault: Option<ServerFault>,
     /// When `fault` last occurred.
     fault_time: Instant,
@@ -82,6 +85,7 @@ impl Server {
             recovery_order: None,
             order_refused_since: None,
             ordered_revocations: RevocationList::default(),
+            refused_devices: BTreeMap::new(),
             fault: None,
             fault_time: Instant::default(),
             challenges: Challenges::default(),
@@ -175,6 +179,9 @@ impl Server {
 
     fn dispatch_event(&mut self, event: Event) {
         match event {
+            Event::Connected { connection, peer } if !peer.release.is_supported() => {
+                self.refused_devices.insert(connection, peer.name);
+            }
             Event::Connected { connection, peer } => {
                 self.context.link.scheduler.reserve_handshake(self.context.now, self.context.sessions.len());
                 self.context.sessions.insert(connection, Session::new(peer));
@@ -182,6 +189,7 @@ impl Server {
             }
             Event::Message { connection, message } => self.handle_message(connection, message),
             Event::Disconnected { connection } => {
+                self.refused_devices.remove(&connection);
                 self.standby.on_disconnected(&self.context, connection);
                 self.context.sessions.remove(&connection);
                 self.update_leadership(|leadership, context| leadership.on_disconnected(context, connection));

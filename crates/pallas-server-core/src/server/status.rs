@@ -78,6 +78,7 @@ impl Server {
             max_format_level: self.context.config.archive.max_format_level.0,
             device_counts: device_counts.into_iter().map(|(release, count)| (release.to_string(), count)).collect(),
             other_servers: servers.chain(addresses.map(|address| (address, Some("0.1".to_owned())))).collect(),
+            refused_devices: Vec::from_iter(BTreeSet::from_iter(self.refused_devices.values().cloned())),
         }
     }
 

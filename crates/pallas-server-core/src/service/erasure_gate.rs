@@ -9,16 +9,13 @@ use pallas_codec::entry::{Outcome, WriteId, WritePosition};
 use pallas_model::erasure::{Erasure, ErasureIndex, WriteFilter};
 use pallas_wire::attachment::is_progress_key;
 use pallas_wire::client_message::NEXT_WRITE_PRODUCER;
-use pallas_wire::compatibility::{Feature, FormatLevel};
 use pallas_wire::erasure::{BranchPosition, ErasureMarker, is_marker_write};
-use pallas_wire::identity::Peer;
 use pallas_wire::ids::ConnectionId;
 use pallas_wire::simulation::{Mutation, RareState};
 use pallas_wire::write::{AdmittedWrite, Authorization, Change, Receipt, Rules, Write};
 
 use super::Service;
-use super::first_backlogs::FirstBacklogs;
-use crate::archive::{UNMATCHED_VERSION, is_generated_by_salvage};
+use crate::archive::is_generated_by_salvage;
 use crate::effect::Source;
 
 /// The position of a marker between its admission and its receipt. No author knows of it yet.
@@ -29,8 +26,6 @@ pub type Knowledge = (BranchPosition, WritePosition);
 
 #[derive(Debug, Default)]
 struct Author {
-    /// Whether the device lacks [`Feature::ErasedWrites`].
-    is_legacy: bool,
     asked_write: Option<WriteId>,
     answer: Option<(WriteId, Option<Knowledge>)>,
     /// The newest marker that the device has confirmed for all its later writes.
@@ -38,51 +33,32 @@ struct Author {
     is_confirmation_requested: bool,
 }
 
-/// What the decision about a write still needs.
-enum MissingInput {
-    Answer,
-    BacklogEvidence,
-}
-
 impl Author {
-    /// Returns whether the author knew of `erasure` when it made `change`. `is_in_old_backlog` is the result of
-    /// [`FirstBacklogs::precedes_marker`].
-    fn knows_erasure(
-        &self,
-        (write_id, time_ms): (WriteId, i64),
-        change: &Change,
-        erasure: &Erasure,
-        is_in_old_backlog: Option<bool>,
-    ) -> Result<bool, MissingInput> {
+    /// Returns whether the author knew of `erasure` when it made `change`, or `None` if it has to be asked.
+    fn knows_erasure(&self, (write_id, time_ms): (WriteId, i64), change: &Change, erasure: &Erasure) -> Option<bool> {
         let includes_marker = |(known, shared_position)| erasure.is_known(known, shared_position, time_ms);
-        match self.answer {
-            Some((id, Some(knowledge))) if id == write_id => Ok(includes_marker(knowledge)),
-            Some((id, Some(knowledge))) if id.producer == write_id.producer && id < write_id => {
-                includes_marker(knowledge).then_some(true).ok_or(MissingInput::Answer)
+        match self.answer? {
+            (id, Some(knowledge)) if id == write_id => Some(includes_marker(knowledge)),
+            (id, None) if id == write_id => Some(follows_erasure(time_ms, change, erasure)),
+            (id, Some(knowledge)) if id.producer == write_id.producer && id < write_id => {
+                includes_marker(knowledge).then_some(true)
             }
-            answer if self.is_legacy || answer == Some((write_id, None)) => {
-                let [if_new, if_old] = [false, true].map(|assumed| {
-                    infer_is_erasure_known(time_ms, change, erasure, is_in_old_backlog.unwrap_or(assumed))
-                });
-                (if_new == if_old).then_some(if_new).ok_or(MissingInput::BacklogEvidence)
-            }
-            _ => Err(MissingInput::Answer),
+            _ => None,
         }
     }
 }
 
-/// Decides for a write of release 0.2. No one of the three indications is reliable, so it takes two.
-fn infer_is_erasure_known(time_ms: i64, change: &Change, erasure: &Erasure, is_in_old_backlog: bool) -> bool {
+/// Decides for a write whose device has no record of what it knew. The write must have read a version from after the
+/// erasure, or none at all and have a later date.
+fn follows_erasure(time_ms: i64, change: &Change, erasure: &Erasure) -> bool {
     let version = change.if_version.max(change.read_version).unwrap_or_default();
-    let indications = [version.0 > 0, is_in_old_backlog, time_ms < erasure.time_ms];
     erasure.position != UNAPPLIED_POSITION
-        && (version >= erasure.position || indications.into_iter().filter(|&is_met| is_met).count() < 2)
+        && (version >= erasure.position || version.0 == 0 && time_ms >= erasure.time_ms)
 }
 
 #[derive(Debug, Default)]
 pub struct ErasureGate {
     filter: WriteFilter,
-    pub format_level: FormatLevel,
     /// The position of the newest marker that is applied.
     pub erased_position: WritePosition,
     /// The value of `erased_position` when salvage began its current plan, which applies those markers itself.
@@ -90,7 +66,6 @@ pub struct ErasureGate {
     /// The admitted writes to the collection of markers that have no receipt yet, in order.
     unapplied_writes: Vec<Write>,
     authors: BTreeMap<ConnectionId, Author>,
-    pub backlogs: FirstBacklogs,
     /// The writes whose authors have to be asked.
     pub pending_queries: Vec<(ConnectionId, WriteId)>,
 }
@@ -100,27 +75,10 @@ impl ErasureGate {
         Self { erased_position: index.find_last_position(), filter: WriteFilter::new(index), ..Self::default() }
     }
 
-    pub fn record_offer(&mut self, connection: ConnectionId, peer: &Peer, writes: &[Write], has_backlog: bool) {
-        self.authors.entry(connection).or_default().is_legacy = !peer.supports(Feature::ErasedWrites);
-        self.backlogs.record_offer(connection, writes, has_backlog);
-    }
-
-    /// Records that `write_id` has left the queue of `source`, as a new write or as a duplicate.
-    pub fn record_dequeued(&mut self, source: Source, write_id: WriteId) {
-        if let Source::Device(connection) = source {
-            self.backlogs.record_dequeued(connection, write_id);
-        }
-    }
-
     pub fn record_answer(&mut self, connection: ConnectionId, write_id: WriteId, knowledge: Option<Knowledge>) {
-        if knowledge.is_none() {
-            self.backlogs.record_legacy_outbox(connection);
-        }
         let Some(author) = self.authors.get_mut(&connection) else { return };
         if write_id.producer == NEXT_WRITE_PRODUCER {
-            // Release 0.3 answers with `None`. Its answer shows that the link has carried what followed the notice.
-            let position = knowledge.map(|(known, shared_position)| known.position.min(shared_position));
-            author.confirmed_position = position.unwrap_or(WritePosition(write_id.sequence));
+            author.confirmed_position = knowledge.map(|(known, shared)| known.position.min(shared)).unwrap_or_default();
             author.is_confirmation_requested = false;
         } else if author.asked_write.take_if(|asked| *asked == write_id).is_some() {
             author.answer = Some((write_id, knowledge));
@@ -140,26 +98,20 @@ impl ErasureGate {
 
     pub fn remove_connection(&mut self, connection: ConnectionId) {
         self.authors.remove(&connection);
-        self.backlogs.remove_connection(connection);
     }
 
-    /// Returns whether `write` has to wait for an answer of its author, which it asks once, or for its request of markers.
+    /// Returns whether `write` has to wait for an answer of its author, which it asks once.
     pub fn await_answer(&mut self, source: Source, write: &Write) -> bool {
         let Source::Device(connection) = source else { return false };
         let mut erasures = write.changes.iter().filter_map(|change| Some((change, self.filter.find_erasure(change)?)));
         erasures.any(|(change, erasure)| {
             let erasure = &self.filter.index.resolve_erasure(erasure, change.read_version.or(change.if_version));
             let author = self.authors.entry(connection).or_default();
-            let is_in_old_backlog = self.backlogs.precedes_marker(connection, (write.id, write.time_ms), erasure);
-            match author.knows_erasure((write.id, write.time_ms), change, erasure, is_in_old_backlog) {
-                Ok(_) => return false,
-                Err(MissingInput::BacklogEvidence) => self.backlogs.await_evidence(connection),
-                Err(MissingInput::Answer) if author.asked_write.is_some() => {}
-                Err(MissingInput::Answer) => {
-                    self.pending_queries.push((connection, *author.asked_write.insert(write.id)))
-                }
+            let needs_answer = author.knows_erasure((write.id, write.time_ms), change, erasure).is_none();
+            if needs_answer && author.asked_write.is_none() {
+                self.pending_queries.push((connection, *author.asked_write.insert(write.id)));
             }
-            true
+            needs_answer
         })
     }
 
@@ -181,23 +133,17 @@ impl ErasureGate {
             _ if Mutation::NoErasureFilter.is_enabled() => true,
             Source::Device(connection) => self.authors.get(&connection).is_some_and(|author| {
                 let erasure = &index.resolve_erasure(erasure, change.read_version.or(change.if_version));
-                let is_in_old_backlog = self.backlogs.precedes_marker(connection, (id, time_ms), erasure);
-                author.knows_erasure((id, time_ms), change, erasure, is_in_old_backlog).unwrap_or(false)
+                author.knows_erasure((id, time_ms), change, erasure).unwrap_or(false)
             }),
             _ => erasure.position <= self.planned_position,
         });
-        let has_new_rules = self.format_level >= FormatLevel::V0_3;
-        let changes = &mut admitted.write.changes;
+        let changes = &admitted.write.changes;
         let is_unchecked = admitted.authorization == Authorization::default();
         match admitted.authorization.rejection {
-            Some(Outcome::Erased) if has_new_rules => RareState::ErasedWriteLogged.record(),
-            Some(Outcome::Erased) => {
-                changes.iter_mut().for_each(|change| change.if_version = Some(UNMATCHED_VERSION));
-                admitted.authorization = Authorization::default();
-            }
+            Some(Outcome::Erased) => RareState::ErasedWriteLogged.record(),
             // A correction sets the progress that the branch had reached.
             _ if is_generated_by_salvage(id) => return is_filtered,
-            _ if is_unchecked && has_new_rules && changes.iter().any(|change| is_progress_key(&change.key)) => {
+            _ if is_unchecked && changes.iter().any(|change| is_progress_key(&change.key)) => {
                 admitted.authorization.rules = Rules::V0_3;
             }
             _ => return is_filtered,
@@ -238,17 +184,10 @@ fn insert_marker(index: &mut ErasureIndex, write: &Write, receipt: Option<&Recei
 #[cfg(test)]
 mod tests {
     use pallas_codec::entry::{Operation, Outcome, ProducerId, RecordKey};
-    use pallas_codec::signing::PublicKey;
     use pallas_model::record::append_writes;
-    use pallas_wire::client_message::{ClientRequest, ReadRequest};
-    use pallas_wire::collection::ERASURE_COLLECTION;
     use pallas_wire::erasure::{ErasureReason, compute_key_digest};
-    use pallas_wire::identity::Role;
-    use pallas_wire::query::{ChangeFilter, Query};
-    use pallas_wire::time::Instant;
 
     use super::*;
-    use crate::context::Session;
 
     fn create_write(producer: u8, time_ms: i64, changes: Vec<Change>) -> AdmittedWrite {
         let id = WriteId { producer: ProducerId([producer; 12]), sequence: 1 };
@@ -260,20 +199,18 @@ mod tests {
         let (connection, position) = (ConnectionId(1), WritePosition(5));
         let create_knowledge =
             |position| Some((BranchPosition { branch: 0, position: WritePosition(position) }, WritePosition(u64::MAX)));
-        for last_answer in [create_knowledge(5), None] {
-            let mut gate = ErasureGate::default();
-            assert!(!gate.poll_confirmation(connection, position));
-            assert_eq!(gate.pending_queries, [], "a question must follow the notice");
-            gate.erased_position = position;
+        let mut gate = ErasureGate::default();
+        assert!(!gate.poll_confirmation(connection, position));
+        assert_eq!(gate.pending_queries, [], "a question must follow the notice");
+        gate.erased_position = position;
 
-            for answer in [create_knowledge(2), last_answer] {
-                assert!(!gate.poll_confirmation(connection, position) && !gate.poll_confirmation(connection, position));
-                let [(_, write_id)] = std::mem::take(&mut gate.pending_queries).try_into().unwrap();
-                gate.record_answer(connection, write_id, answer);
-            }
-
-            assert!(gate.poll_confirmation(connection, position));
+        for answer in [None, create_knowledge(2), create_knowledge(5)] {
+            assert!(!gate.poll_confirmation(connection, position) && !gate.poll_confirmation(connection, position));
+            let [(_, write_id)] = std::mem::take(&mut gate.pending_queries).try_into().unwrap();
+            gate.record_answer(connection, write_id, answer);
         }
+
+        assert!(gate.poll_confirmation(connection, position));
     }
 
     #[test]
@@ -300,42 +237,29 @@ mod tests {
     }
 
     #[test]
-    fn a_write_of_release_0_2_loses_its_value_only_if_two_indications_agree() {
+    fn a_write_without_a_recorded_marker_is_judged_by_its_read_version_and_its_date() {
         let key = RecordKey { collection: "patients".into(), id: "1".into() };
         let marker_changes =
             ErasureMarker::create_changes("marker".into(), ErasureReason::Record, std::slice::from_ref(&key));
-        for (read_version, is_backlog_admitted, time_ms, expected) in [
-            (1, false, 200, Outcome::Conflict),
-            (0, false, 50, Outcome::Conflict),
-            (1, true, 50, Outcome::Conflict),
-            (1, true, 200, Outcome::Applied),
-            (0, false, 200, Outcome::Applied),
-            (0, true, 50, Outcome::Applied),
-            (3, false, 50, Outcome::Applied),
-        ] {
+        for (read_version, time_ms, expected) in
+            [(1, 200, Outcome::Erased), (0, 50, Outcome::Erased), (0, 200, Outcome::Applied), (3, 50, Outcome::Applied)]
+        {
             let mut log = Vec::new();
             append_writes(&mut log, &[create_write(0, 100, marker_changes.clone())]);
-            let mut gate = ErasureGate { format_level: FormatLevel::V0_2, ..ErasureGate::new(log.iter().collect()) };
-            gate.authors.insert(ConnectionId(1), Author { is_legacy: true, ..Author::default() });
-            let earlier_write = create_write(2, 0, Vec::new()).write;
-            let filter = ChangeFilter { collection: Some(ERASURE_COLLECTION.into()), ..ChangeFilter::default() };
-            let query = Query::Changes { filter, after: WritePosition(0), limit: 8 };
-            let request = ReadRequest { read_id: 1, query, producers: Vec::new(), allow_stale: false };
-            let (now, peer) = (Instant::default(), Peer::new(PublicKey([1; 32]), "ana", Role::Device));
-            gate.backlogs.record_request(now, ConnectionId(1), &Session::new(peer), &ClientRequest::Read(request));
-            gate.backlogs.record_offer(ConnectionId(1), std::slice::from_ref(&earlier_write), !is_backlog_admitted);
-            gate.record_dequeued(Source::Device(ConnectionId(1)), earlier_write.id);
+            let mut gate = ErasureGate::new(log.iter().collect());
             let change = Change {
                 read_version: Some(WritePosition(read_version)),
                 ..Change::new(key.clone(), Operation::Put, "{}")
             };
             let mut admitted = create_write(1, time_ms, vec![change]);
 
+            assert!(gate.await_answer(Source::Device(ConnectionId(1)), &admitted.write));
+            gate.record_answer(ConnectionId(1), admitted.write.id, None);
             assert!(!gate.await_answer(Source::Device(ConnectionId(1)), &admitted.write));
             gate.filter_write(Source::Device(ConnectionId(1)), &mut admitted);
 
             append_writes(&mut log, &[admitted]);
-            assert_eq!((log[2].outcome, log[2].value.is_empty()), (expected, expected == Outcome::Conflict));
+            assert_eq!((log[2].outcome, log[2].value.is_empty()), (expected, expected == Outcome::Erased));
         }
     }
 }

@@ -12,10 +12,8 @@ mod credit;
 mod enrolment;
 mod erasure_gate;
 mod failed_edits;
-mod first_backlogs;
 mod growth;
 mod informed_outboxes;
-mod logged_backlogs;
 mod offer_queue;
 mod producer_table;
 mod reads;
@@ -29,7 +27,7 @@ mod upgraded_stores;
 mod upload_turns;
 mod uploads;
 
-use std::collections::{BTreeMap, HashSet, VecDeque};
+use std::collections::{HashSet, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -50,7 +48,6 @@ use self::allowance::Allowance;
 use self::congestion::CongestionControl;
 pub(crate) use self::credit::INITIAL_CREDIT_BYTES;
 use self::erasure_gate::Knowledge;
-use self::logged_backlogs::LoggedBacklogs;
 use self::reads::Reads;
 use self::salvage::Salvage;
 use self::space_budget::SpaceBudget;
@@ -99,8 +96,6 @@ pub(crate) struct Service {
     pub is_draining: bool,
     /// Whether every member of the ensemble has the space for a drain.
     has_drain_space: bool,
-    /// For each connection of release 0.2, whether its last offer left a backlog.
-    legacy_backlogs: BTreeMap<ConnectionId, bool>,
     pub reads: Reads,
     pub salvage: Salvage,
     log: LogBuilder,
@@ -138,16 +133,13 @@ impl Service {
         let costs = context.sessions.keys().map(|&connection| context.get_link_cost(connection).max(base_cost));
         let device_weight = costs.map(|cost| cost.get_ratio(base_cost).powf(STARTUP_COST_EXPONENT)).sum();
         let startup_duration = MAX_STARTUP_DURATION.min(STARTUP_AIRTIME_PER_DEVICE.mul_f64(device_weight));
-        let mut admission = Admission::new(last_writes, erasures, !value.loss_reports.is_empty());
-        admission.erasures.backlogs.logged = LoggedBacklogs::new(roster.epoch().branch(), last_writes);
         Self {
-            admission,
+            admission: Admission::new(last_writes, erasures, !value.loss_reports.is_empty()),
             congestion: CongestionControl::new(),
             turns: UploadTurns::new(),
             startup_end: context.now + startup_duration,
             is_draining: false,
             has_drain_space: false,
-            legacy_backlogs: BTreeMap::new(),
             reads: Reads::default(),
             salvage: Salvage::start(context, roster, value),
             log: LogBuilder::new(tail.restore_point),
@@ -190,17 +182,10 @@ impl Service {
         connection: ConnectionId,
         request: ClientRequest,
     ) {
-        if uploads::has_turns(context, connection)
-            && let Some(reply) = self.congestion.update_pace(
-                connection,
-                context.get_link_cost(connection),
-                context.link.costs.base_cost(),
-            )
+        if let Some(reply) =
+            self.congestion.update_pace(connection, context.get_link_cost(connection), context.link.costs.base_cost())
         {
             roster.send_reply(context, connection, reply);
-        }
-        if let Some(session) = context.sessions.get(&connection) {
-            self.admission.erasures.backlogs.record_request(context.now, connection, session, &request);
         }
         match request {
             ClientRequest::Inquire(write_ids) => {
@@ -212,8 +197,8 @@ impl Service {
             ClientRequest::RequestTurn { write_count } => {
                 self.turns.push_upload(context, connection, Upload::Backlog { write_count })
             }
-            ClientRequest::Offer { writes, is_outbox_start, has_backlog } => {
-                self.handle_offer(context, connection, writes, is_outbox_start, has_backlog);
+            ClientRequest::Offer { writes, is_outbox_start, .. } => {
+                self.handle_offer(context, connection, writes, is_outbox_start);
             }
             ClientRequest::Turn { writes, is_outbox_start, remaining_write_count } => {
                 self.handle_turn(context, connection, &writes, is_outbox_start, remaining_write_count);
@@ -292,7 +277,6 @@ impl Service {
     pub fn remove_connection(&mut self, connection: ConnectionId) {
         self.admission.remove_connection(connection);
         self.congestion.remove_connection(connection);
-        self.legacy_backlogs.remove(&connection);
         self.turns.remove_connection(connection);
     }
 
@@ -351,8 +335,6 @@ impl Service {
         }
         self.salvage.admit_planned_writes(context, &mut self.admission);
         self.push_erasure_writes(context.archive.take_erasure_writes());
-        self.admission.queue_backlog_records();
-        self.admission.resume_undecided_writes(context.now);
         self.reads.answer_confirmed(context, roster, replicator.rounds().last_confirmed());
         if self.get_next_round_time(context, replicator).is_some_and(|time| time <= context.now) {
             self.start_round(context, roster, replicator);
@@ -439,7 +421,6 @@ impl Service {
         if !self.admission.has_started_chunks() {
             self.first_chunk_position = end.batch.next();
         }
-        self.admission.erasures.format_level = context.archive.get_format_level();
         let Selection { chunk, chunked_writes, writes, segment_bytes, duplicates } =
             self.admission.select_batch(chunk_size, self.admits_offers(context), allowance);
         context.archive.ledger_mut().large_write_segment_bytes = self.admission.get_large_write_segment_bytes();
@@ -537,7 +518,6 @@ impl Service {
     ) {
         match lookup.purpose {
             LookupPurpose::Inquiry(connection) => {
-                self.admission.erasures.backlogs.record_inquiry(connection, &receipts);
                 roster.send_reply(context, connection, ClientReply::Logged { receipts })
             }
             LookupPurpose::Duplicates { source, mut writes } => {

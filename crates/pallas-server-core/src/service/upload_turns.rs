@@ -9,7 +9,7 @@ use pallas_wire::airtime::LONG_SAMPLE_BYTES;
 use pallas_wire::ids::ConnectionId;
 use pallas_wire::status::BacklogStatus;
 use pallas_wire::time::Instant;
-use pallas_wire::write::{Receipt, Write};
+use pallas_wire::write::Write;
 
 use crate::context::Context;
 use crate::link::{Class, Flow, Transfer, TurnId};
@@ -31,25 +31,14 @@ const MAX_WEIGHT: f64 = 40.0;
 const MAX_LARGE_WRITE_TURNS: u64 = 4;
 /// The assumed compressed size of a write, until turns have arrived.
 const INITIAL_BYTES_PER_WRITE: u64 = 400;
-/// A device of release 0.2 does not state the size of its backlog, so its turns start small and grow.
-const MIN_LEGACY_TURN_WRITES: u64 = 64;
-const LEGACY_TURN_GROWTH: u64 = 4;
 /// Unlike a stored fragment, an upload must first be read and compressed.
 const MAX_PREPARATION_DELAY: Duration = Duration::from_secs(1);
 
 /// What a device waits to upload.
 #[derive(Debug)]
 pub enum Upload {
-    Backlog {
-        write_count: u32,
-    },
-    /// A device of release 0.2 offers more whenever it gets receipts. These therefore wait, and are its grant.
-    LegacyBacklog {
-        receipts: Vec<Receipt>,
-    },
-    LargeWrite {
-        byte_count: u32,
-    },
+    Backlog { write_count: u32 },
+    LargeWrite { byte_count: u32 },
 }
 
 /// A connection can wait for one turn of each kind.
@@ -142,14 +131,6 @@ impl UploadTurns {
         self.order.retain(|(_, id)| id.0 != connection);
     }
 
-    /// Returns the receipts that wait for the turn of `connection`, if that is how it is granted.
-    pub fn find_held_receipts(&mut self, connection: ConnectionId) -> Option<&mut Vec<Receipt>> {
-        match self.waiting.get_mut(&(connection, UploadKind::Backlog))? {
-            (_, Upload::LegacyBacklog { receipts }) => Some(receipts),
-            _ => None,
-        }
-    }
-
     /// Starts the turn of the first upload that `is_ready` accepts, if it is due. Returns it with its limit in bytes.
     pub fn start_due_turn(
         &mut self,
@@ -192,8 +173,7 @@ impl UploadTurns {
         self.running.insert(id, RunningTurn { id: turn, airtime, known_write_count: upload.count_known_writes() });
         self.virtual_time = self.virtual_time.max(finish_time);
         self.next_turn_time = now + airtime.min(2 * MAX_BACKLOG_AIRTIME).mul_f64(turn_period);
-        let is_legacy = matches!(upload, Upload::LegacyBacklog { .. });
-        Some((connection, upload, if is_legacy { byte_count } else { max_bytes }))
+        Some((connection, upload, max_bytes))
     }
 
     pub fn finish_turn(&mut self, context: &mut Context, connection: ConnectionId, kind: UploadKind) {
@@ -232,9 +212,6 @@ impl UploadTurns {
     fn estimate_bytes(&self, upload: &Upload) -> u64 {
         match *upload {
             Upload::Backlog { write_count } => u64::from(write_count) * self.bytes_per_write,
-            Upload::LegacyBacklog { ref receipts } => {
-                (LEGACY_TURN_GROWTH * receipts.len() as u64).max(MIN_LEGACY_TURN_WRITES) * INITIAL_BYTES_PER_WRITE
-            }
             Upload::LargeWrite { byte_count } => byte_count.into(),
         }
     }

@@ -5,13 +5,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use pallas_wire::backlog::CompressedWrites;
 use pallas_wire::client_message::ClientReply;
-use pallas_wire::compatibility::{Feature, FormatLevel};
 use pallas_wire::ids::ConnectionId;
 use pallas_wire::status::BacklogStatus;
-use pallas_wire::write::{MAX_UNREQUESTED_WRITE_BYTES, Receipt, Write};
+use pallas_wire::write::{Receipt, Write};
 
 use super::bundler::MIN_CHANGE_BYTES;
-use super::credit::{INITIAL_CREDIT_BYTES, MAX_CREDIT_BYTES};
 use super::upload_turns::{Upload, UploadKind};
 use super::{MAX_UNSEALED_BYTES, Service};
 use crate::Effect;
@@ -33,11 +31,6 @@ const MIN_DRAIN_FREE_BYTES: u64 = 256 << 10;
 const MAX_DRAIN_STALL: Duration = Duration::from_secs(5);
 
 const SEAL_DELAY: Duration = Duration::from_secs(2);
-
-/// Converts the size of a turn into the credit of a device of release 0.2.
-const TYPICAL_COMPRESSION_RATIO: u64 = 4;
-/// Receipts that serve as a grant stop waiting once nothing has been saved for this long.
-const HELD_RECEIPT_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The status omits a smaller backlog, which is saved within about a second.
 const MIN_REPORTED_WRITE_COUNT: u64 = 200;
@@ -77,19 +70,11 @@ impl Service {
         connection: ConnectionId,
         writes: Vec<Write>,
         is_outbox_start: bool,
-        has_backlog: bool,
     ) {
         let is_large = writes.iter().any(Write::needs_credit_request);
-        self.queue_writes(context, connection, Some(writes), is_outbox_start, has_backlog, false);
+        self.queue_writes(context, connection, Some(writes), is_outbox_start, false);
         if is_large {
             self.turns.finish_turn(context, connection, UploadKind::LargeWrite);
-        } else if !has_turns(context, connection) {
-            self.turns.finish_turn(context, connection, UploadKind::Backlog);
-            // The receipt of a connection's first offer does not wait.
-            if self.legacy_backlogs.insert(connection, has_backlog).is_some() && has_backlog {
-                self.turns.push_upload(context, connection, Upload::LegacyBacklog { receipts: Vec::new() });
-                self.bundle_backlog(context, connection);
-            }
         }
     }
 
@@ -108,7 +93,7 @@ impl Service {
         if remaining_write_count > 0 {
             self.turns.push_upload(context, connection, Upload::Backlog { write_count: remaining_write_count });
         }
-        self.queue_writes(context, connection, writes, is_outbox_start, remaining_write_count > 0, true);
+        self.queue_writes(context, connection, writes, is_outbox_start, true);
         self.bundle_backlog(context, connection);
     }
 
@@ -119,16 +104,9 @@ impl Service {
         connection: ConnectionId,
         writes: Option<Vec<Write>>,
         is_outbox_start: bool,
-        has_backlog: bool,
         is_granted: bool,
     ) {
         let Some(session) = context.sessions.get(&connection) else { return };
-        self.admission.erasures.record_offer(
-            connection,
-            &session.peer,
-            writes.as_deref().unwrap_or_default(),
-            has_backlog,
-        );
         let format_level = context.archive.get_format_level();
         let push_offer = |writes| {
             self.admission.push_offer(connection, &session.peer, writes, is_outbox_start, is_granted, format_level).ok()
@@ -144,10 +122,7 @@ impl Service {
         let known_bytes = self.admission.queues.get_byte_count(source)
             + self.admission.bundler.sum_raw_bytes()
             + self.turns.get_status().write_count as usize * MIN_CHANGE_BYTES;
-        if self.has_drain_space
-            && context.archive.get_format_level() >= FormatLevel::V0_3
-            && known_bytes >= bundle_bytes / MIN_BUNDLE_DIVISOR
-        {
+        if self.has_drain_space && known_bytes >= bundle_bytes / MIN_BUNDLE_DIVISOR {
             self.admission.bundle_writes(context.now, source, bundle_bytes);
         }
     }
@@ -168,10 +143,8 @@ impl Service {
             && bundler.sum_encoded_bytes() < MAX_WAITING_ENCODED_BYTES
             && bundler.sum_raw_bytes() + queues.sum_granted_bytes(can_advance)
                 < MAX_WAITING_BUNDLES * context.config.archive.bundle_raw_bytes;
-        let is_stalled = context.now - self.last_progress_at >= HELD_RECEIPT_TIMEOUT;
         let is_ready = |connection, upload: &Upload| match upload {
             Upload::Backlog { .. } => has_capacity && queues.get_granted_bytes(Source::Device(connection)) == 0,
-            Upload::LegacyBacklog { receipts } => (has_capacity || is_stalled) && !receipts.is_empty(),
             Upload::LargeWrite { .. } => true,
         };
         let queue_delay = replicator.rounds().estimate_queue_delay(context.now);
@@ -181,11 +154,6 @@ impl Service {
             match upload {
                 Upload::Backlog { .. } => {
                     roster.send_reply(context, connection, ClientReply::TurnGranted { max_bytes: max_bytes as u32 });
-                }
-                Upload::LegacyBacklog { receipts } => {
-                    let max_credit_bytes = (MAX_CREDIT_BYTES - MAX_UNREQUESTED_WRITE_BYTES) as u64;
-                    let credit_bytes = (max_bytes * TYPICAL_COMPRESSION_RATIO).min(max_credit_bytes) as u32;
-                    roster.send_reply(context, connection, ClientReply::Saved { receipts, credit_bytes });
                 }
                 Upload::LargeWrite { byte_count } => self.admission.grants.push_request(connection, byte_count),
             }
@@ -199,18 +167,8 @@ impl Service {
         connection: ConnectionId,
         receipts: Vec<Receipt>,
     ) {
-        if let Some(held) = self.turns.find_held_receipts(connection) {
-            return held.extend(receipts);
-        }
         let is_busy = self.turns.has_waiting_uploads() || self.is_in_startup_period(context.now);
-        let credit_bytes = match self.legacy_backlogs.get(&connection) {
-            Some(true) => INITIAL_CREDIT_BYTES,
-            _ => self.congestion.compute_credit_bytes(context.get_link_cost(connection), is_busy),
-        };
+        let credit_bytes = self.congestion.compute_credit_bytes(context.get_link_cost(connection), is_busy);
         roster.send_reply(context, connection, ClientReply::Saved { receipts, credit_bytes });
     }
-}
-
-pub(super) fn has_turns(context: &Context, connection: ConnectionId) -> bool {
-    context.sessions.get(&connection).is_some_and(|session| session.peer.supports(Feature::BacklogTurns))
 }

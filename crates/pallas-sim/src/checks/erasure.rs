@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use pallas_codec::entry::{LogEntry, Operation, Outcome, RecordKey, WriteId, WritePosition};
+use pallas_codec::entry::{LogEntry, Operation, RecordKey, WriteId, WritePosition};
 use pallas_model::record::LogReader;
 use pallas_server_core::archive::is_generated_by_salvage;
 use pallas_wire::collection::{ERASURE_COLLECTION, ORIGIN_COLLECTION, get_owning_collection};
@@ -50,20 +50,15 @@ pub(super) fn mask_entry(log: &[LogEntry], entry: &LogEntry) -> LogEntry {
     }
 }
 
-/// Returns whether a reader may get `entries` for `log`. One of release 0.2 gets `conflict` for the outcome `erased`.
+/// Returns whether a reader may get `entries` for `log`.
 pub(super) fn is_masked_log(log: &[LogEntry], entries: &[LogEntry]) -> bool {
-    [Outcome::Erased, Outcome::Conflict].into_iter().any(|outcome| {
-        let convert_entry =
-            |entry: LogEntry| if entry.outcome == Outcome::Erased { LogEntry { outcome, ..entry } } else { entry };
-        let listed = log.iter().filter(|entry| get_owning_collection(&entry.key) != ORIGIN_COLLECTION);
-        listed.map(|entry| convert_entry(mask_entry(log, entry))).eq(entries.iter().cloned())
-    })
+    let listed = log.iter().filter(|entry| get_owning_collection(&entry.key) != ORIGIN_COLLECTION);
+    listed.map(|entry| mask_entry(log, entry)).eq(entries.iter().cloned())
 }
 
 #[derive(Default)]
 pub(crate) struct ErasureMonitor {
-    /// The device and time of each write to an erasable record. A device of release 0.2 cannot tell the server what it knew,
-    /// so its writes are omitted.
+    /// The device and time of each write to an erasable record.
     pub issued_at: BTreeMap<WriteId, (usize, Duration)>,
     /// The devices in which a fault has damaged both copies of rows. They may have forgotten what they knew.
     pub damaged_devices: BTreeSet<usize>,

@@ -29,9 +29,7 @@ impl World {
         let operation = choose_value(rng, &[Operation::Put, Operation::Put, Operation::Patch, Operation::Increment]);
         let mut changes = vec![Change::new(key, operation, format!(r#"{{"weight":{}}}"#, rng.random::<u16>()))];
         changes.extend(rng.random_bool(0.2).then(|| generate_shared_change(rng, 0)));
-        if let Some(write_id) = self.submit_write(index, changes)
-            && self.release_plan.is_always_current(index)
-        {
+        if let Some(write_id) = self.submit_write(index, changes) {
             self.history.erasures.issued_at.insert(write_id, (index, self.environment.now));
         }
     }

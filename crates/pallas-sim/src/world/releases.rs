@@ -27,7 +27,7 @@ impl ReleasePlan {
         let [upgrade_time, format_raise_time] =
             [(); 2].map(|()| if rng.random() { settings.fault_duration.mul_f64(rng.random()) } else { Duration::MAX });
         let mut draw_releases = |count, old_share| {
-            (0..count).map(|_| if rng.random_bool(old_share) { Release::V0_2 } else { Release::CURRENT }).collect()
+            (0..count).map(|_| if rng.random_bool(old_share) { Release::V0_4 } else { Release::CURRENT }).collect()
         };
         Self {
             servers: draw_releases(SERVER_COUNT, old_server_share),
@@ -35,11 +35,6 @@ impl ReleasePlan {
             upgrade_time,
             format_raise_time,
         }
-    }
-
-    /// Returns whether every connection of `device` has all features.
-    pub fn is_always_current(&self, device: usize) -> bool {
-        (0..SERVER_COUNT).all(|server| self.negotiate_release(Duration::ZERO, server, device) == Release::CURRENT)
     }
 
     /// Returns the result of a handshake at `now`. The clone of a device has the current release.

@@ -31,9 +31,6 @@ pub struct ErasureMarker {
     /// For a salvaged marker, the listed uploads that it omits, by the position of a progress record or descriptor.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub listed_uploads: Vec<WritePosition>,
-    /// Whether the server that created the marker logs the backlogs that precede it (rule E4), as releases from 0.4 do.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub logs_backlogs: bool,
     /// The digest of each record, by that of its descriptors' prefix. The deletion of a descriptor has only that prefix.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub owner_digests: BTreeMap<String, String>,
@@ -107,7 +104,6 @@ impl ErasureMarker {
             retained_digests,
             erased_positions,
             listed_uploads,
-            logs_backlogs: true,
             owner_digests,
         }
     }

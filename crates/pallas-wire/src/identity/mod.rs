@@ -17,7 +17,7 @@ use pallas_codec::signing::PublicKey;
 pub use revocation::{Revocation, RevocationList};
 use serde::{Deserialize, Serialize};
 
-use crate::compatibility::{Feature, Release};
+use crate::compatibility::Release;
 
 define_byte_id!(
     /// Random at the creation of a site, so that two sites of the same name share nothing.
@@ -82,10 +82,5 @@ impl Peer {
             administrator: None,
             release: Release::CURRENT,
         }
-    }
-
-    /// Returns whether both sides of the connection to this peer have `feature`.
-    pub fn supports(&self, feature: Feature) -> bool {
-        self.release.supports(feature)
     }
 }

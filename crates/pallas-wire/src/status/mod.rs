@@ -64,7 +64,7 @@ pub struct ServerStatus {
     pub releases: ReleaseStatus,
 }
 
-/// The release series of the site's nodes, such as `0.3`. A node that is newer than the server shows the server's.
+/// The release series of the site's nodes, such as `0.5`. A node that is newer than the server shows the server's.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReleaseStatus {
     pub server: String,
@@ -75,6 +75,9 @@ pub struct ReleaseStatus {
     pub device_counts: BTreeMap<String, usize>,
     /// The release of each other running server, if a voter has reported it.
     pub other_servers: BTreeMap<Arc<str>, Option<String>>,
+    /// The connected devices whose release is too old to take part (rule U1). They keep their pending writes.
+    #[serde(default)]
+    pub refused_devices: Vec<Arc<str>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -169,7 +172,7 @@ pub struct BranchStatus {
 /// The work that connected devices have announced, and that is not saved yet.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BacklogStatus {
-    /// A lower bound: a device of release 0.2 states no count, and no device counts beyond its next attachment.
+    /// A lower bound: no device counts beyond its next attachment.
     pub write_count: u64,
     /// The devices that still have to upload some.
     pub device_count: usize,

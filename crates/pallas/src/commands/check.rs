@@ -1,6 +1,7 @@
 //! `pallas check` and `pallas drill`: whether a running site could rebuild, in theory and in practice.
 
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytesize::ByteSize;
@@ -26,9 +27,25 @@ pub struct CheckArguments {
     json: bool,
 }
 
+#[derive(Serialize)]
+struct CheckReport {
+    #[serde(flatten)]
+    readiness: ReadinessReport,
+    /// The connected devices whose release is too old to save writes or supply fragments.
+    refused_devices: Vec<Arc<str>>,
+}
+
 impl CheckArguments {
     pub fn run_check(self) -> ! {
-        self.run_request(AdminClient::check_readiness, print_readiness, |report| match report.verdict {
+        let fetch_report = |server: &mut AdminClient| {
+            let mut readiness = server.check_readiness()?;
+            let refused_devices = server.get_status()?.releases.refused_devices;
+            if readiness.verdict == Verdict::Ready && !refused_devices.is_empty() {
+                readiness.verdict = Verdict::AtRisk;
+            }
+            Ok(CheckReport { readiness, refused_devices })
+        };
+        self.run_request(fetch_report, print_readiness, |report| match report.readiness.verdict {
             Verdict::Ready => EXIT_OK,
             Verdict::AtRisk => EXIT_WARNING,
             Verdict::Blocked => EXIT_CRITICAL,
@@ -61,7 +78,7 @@ impl CheckArguments {
     }
 }
 
-fn print_readiness(report: &ReadinessReport) {
+fn print_readiness(CheckReport { readiness: report, refused_devices }: &CheckReport) {
     println!(
         "{}\n",
         match report.verdict {
@@ -70,6 +87,8 @@ fn print_readiness(report: &ReadinessReport) {
                 "At risk: a running spare is too old to rebuild this site.",
             Verdict::AtRisk if report.advice.contains(&Advice::AwaitSalvage) =>
                 "At risk: the devices may lack writes that the server has yet to salvage.",
+            Verdict::AtRisk if report.advice.is_empty() && !refused_devices.is_empty() =>
+                "At risk: some devices are too old to save their writes.",
             Verdict::AtRisk => "At risk: a spare could rebuild this site now, but the margin is too small.",
             Verdict::Blocked => "Blocked: a spare would have to wait for absent or sleeping devices.",
         }
@@ -91,6 +110,9 @@ fn print_readiness(report: &ReadinessReport) {
     println!("Storage        {stored} of history; the devices offer {capacity}");
     report.needed_sleepers.iter().for_each(|sleepers| println!("\n{sleepers}"));
     report.advice.iter().for_each(|advice| println!("\n{advice}"));
+    if !refused_devices.is_empty() {
+        println!("\nUpgrade these devices, which are too old to take part: {}.", refused_devices.join(", "));
+    }
     if let Some(seconds) = report.deferrable_seconds {
         println!(
             "\nWith `pallas serve --defer-attachments`, a spare would serve records about {} minutes sooner.",

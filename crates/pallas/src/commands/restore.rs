@@ -47,9 +47,6 @@ pub enum RestoreCommand {
         /// Sign although saved writes may be lost. Without this flag, the request is only printed
         #[arg(long)]
         accept_loss: bool,
-        /// Leave out the site's revocations, which a spare of release 0.2 cannot read. Apply them there afterwards
-        #[arg(long)]
-        without_revocations: bool,
     },
     /// Step 3, at the site: apply the signed order, wait until the spare serves, and print the loss report
     Force {
@@ -86,13 +83,13 @@ impl RestoreCommand {
                 );
                 Ok(())
             }
-            Self::Sign { request, fleet_dir, output, accept_loss, without_revocations } => {
+            Self::Sign { request, fleet_dir, output, accept_loss } => {
                 let (request, fleet) = (RecoveryRequest::read_from(&request)?, FleetDirectory::open(&fleet_dir)?);
                 print_request(&request);
                 ensure!(accept_loss, "nothing was signed; if those devices cannot be brought back, add --accept-loss");
                 let revocations = fleet.list_revocations(&fleet.get_site(&request.site_name)?)?;
                 let order = fleet.sign_recovery_request(request)?;
-                if revocations.is_empty() || without_revocations {
+                if revocations.is_empty() {
                     order.write_new(&output)?;
                 } else {
                     println!("The order carries {}.", format_count(revocations.len() as u64, "revocation"));

@@ -127,11 +127,7 @@ impl Publisher {
 
         let changed_segments = manifest.iter_all_segments().filter(|segment| segment.page.is_none());
         let mut payloads: Vec<Vec<u8>> = changed_segments.map(|segment| manifest.encode_page(segment)).collect();
-        let presence_page = if self.edit_limit.is_none() {
-            context.presence.encode_changed_page(context.state.format_level)
-        } else {
-            None
-        };
+        let presence_page = if self.edit_limit.is_none() { context.presence.encode_changed_page() } else { None };
         // While a seal has no space, the edits that free some may use its reservation.
         let is_reserved = presence_page.is_none()
             && (edits.iter().all(QueuedEdit::has_reserved_space)

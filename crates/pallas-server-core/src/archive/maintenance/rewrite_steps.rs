@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use pallas_codec::hash::Hash;
-use pallas_wire::compatibility::FormatLevel;
 use pallas_wire::quorum::FAULT_BOUND;
 use pallas_wire::simulation::RareState;
 use pallas_wire::stripe::Stripe;
@@ -100,7 +99,7 @@ pub(super) fn remove_attachments(context: &Context, manifest: &Manifest, hashes:
     let removed = BTreeSet::from_iter(
         segments.flat_map(|segment| &segment.stripes).copied().filter(|hash| hashes.contains(hash)),
     );
-    (!removed.is_empty() && context.state.format_level >= FormatLevel::V0_3).then_some(Edit::RemoveAttachments(removed))
+    (!removed.is_empty()).then_some(Edit::RemoveAttachments(removed))
 }
 
 /// Returns false if every segment with some of `stored_values` has to wait.

@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use pallas_codec::signing::PublicKey;
-use pallas_wire::compatibility::{FormatLevel, Release};
 use pallas_wire::identity::Peer;
 use pallas_wire::ids::Member;
 use serde::{Deserialize, Serialize};
@@ -48,14 +47,6 @@ pub(super) struct DeviceMarks {
 }
 
 impl Presence {
-    /// Returns the oldest release that can rebuild a site at `level`. One without member keys recognises neither the
-    /// votes nor the fragments of a store that has a later credential (rule I2).
-    pub fn get_min_spare_release(&self, level: FormatLevel) -> Release {
-        let needs_member_key = |device: &DeviceRecord| device.later_credential.is_some() && !self.is_lost(device);
-        let has_member_keys = self.devices.values().any(needs_member_key);
-        level.get_first_release().max(if has_member_keys { Release::V0_4 } else { Release::V0_2 })
-    }
-
     /// Marks the offline devices with one of `keys` as revoked, also those whose records are restored later.
     pub fn set_revoked_keys(&mut self, keys: BTreeSet<PublicKey>) {
         self.revoked_keys = keys;
@@ -125,7 +116,6 @@ impl Presence {
 mod tests {
     use std::time::Duration;
 
-    use pallas_wire::compatibility::FormatLevel;
     use pallas_wire::identity::Role;
     use pallas_wire::time::Instant;
 
@@ -146,20 +136,6 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "open bug")]
-    fn a_page_of_level_3_keeps_the_last_credential() {
-        let (member, peer) = (create_member(0), Peer::new(PublicKey([99; 32]), "device", Role::Device));
-        let [mut first, mut second] = [(); 2].map(|()| Presence::new(Duration::from_secs(3600)));
-        first.set_online(Instant::default(), member, peer.name.clone());
-        first.record_credential(member, &peer);
-
-        second.restore_page(&first.encode_changed_page(FormatLevel::V0_3).unwrap()).unwrap();
-
-        let key = second.get_device(member.into()).unwrap().get_credential_key();
-        assert_eq!(key, peer.key, "open bug: the device is listed under its first key");
-    }
-
-    #[test]
     fn the_next_server_knows_which_absent_devices_are_readmitted_or_given_up() {
         let (now, members @ [readmitted, revoked, _]) = (Instant::default(), [0, 1, 2].map(create_member));
         let [mut first, mut second] = [(); 2].map(|()| Presence::new(Duration::from_secs(3600)));
@@ -176,7 +152,7 @@ mod tests {
         first.clear_revocation(readmitted);
         first.record_credential(readmitted, &Peer::new(PublicKey([99; 32]), "device", Role::Device));
 
-        second.restore_page(&first.encode_changed_page(FormatLevel::V0_4).unwrap()).unwrap();
+        second.restore_page(&first.encode_changed_page().unwrap()).unwrap();
 
         assert_eq!(
             members.map(|member| second.is_lost(second.get_device(member.into()).unwrap())),

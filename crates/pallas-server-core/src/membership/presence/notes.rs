@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use pallas_codec::versioned::{DecodeError, Format, migrate};
-use pallas_wire::compatibility::FormatLevel;
 use pallas_wire::ids::Member;
 use pallas_wire::status::archive::AbsenceBound;
 use pallas_wire::stripe::HolderId;
@@ -107,21 +106,14 @@ impl Presence {
     }
 
     /// Returns the payload of a new presence page, if the statistics have changed.
-    pub fn encode_changed_page(&mut self, level: FormatLevel) -> Option<Vec<u8>> {
-        let snapshot = self.take_changed_snapshot()?;
-        Some(if level >= FormatLevel::V0_4 {
-            PAGE_FORMAT.encode(&PresencePage(
-                snapshot,
-                self.notes.clone(),
-                self.list_marks(),
-                self.notes.backup_paths.clone(),
-                self.holder_ids.clone(),
-            ))
-        } else if level >= FormatLevel::V0_3 {
-            Format::new(PAGE_FORMAT.name, 2).encode(&(snapshot, &self.notes))
-        } else {
-            Format::new(PAGE_FORMAT.name, 1).encode(&snapshot)
-        })
+    pub fn encode_changed_page(&mut self) -> Option<Vec<u8>> {
+        Some(PAGE_FORMAT.encode(&PresencePage(
+            self.take_changed_snapshot()?,
+            self.notes.clone(),
+            self.list_marks(),
+            self.notes.backup_paths.clone(),
+            self.holder_ids.clone(),
+        )))
     }
 
     pub fn restore_page(&mut self, payload: &[u8]) -> Result<(), DecodeError> {
@@ -205,16 +197,22 @@ mod tests {
             [1, 2]
                 .map(|index| presence.estimate_real_absence(presence.get_device(create_member(index).into()).unwrap()))
         };
-        for (level, expected) in [
-            (FormatLevel::V0_3, [(8 * HOUR, AbsenceBound::Exact), (6 * HOUR, AbsenceBound::AtMost)]),
-            (FormatLevel::V0_2, [(2 * HOUR, AbsenceBound::AtLeast), (0, AbsenceBound::AtLeast)]),
+        let encode_page = |presence: &mut Presence, version| match version {
+            1 => Format::new(PAGE_FORMAT.name, 1).encode(&presence.take_changed_snapshot().unwrap()),
+            2 => Format::new(PAGE_FORMAT.name, 2).encode(&(presence.take_changed_snapshot().unwrap(), &presence.notes)),
+            _ => presence.encode_changed_page().unwrap(),
+        };
+        for (version, expected) in [
+            (4, [(8 * HOUR, AbsenceBound::Exact), (6 * HOUR, AbsenceBound::AtMost)]),
+            (2, [(8 * HOUR, AbsenceBound::Exact), (6 * HOUR, AbsenceBound::AtMost)]),
+            (1, [(2 * HOUR, AbsenceBound::AtLeast), (0, AbsenceBound::AtLeast)]),
         ] {
             let mut first = start_presence(3 * HOUR, None);
             [1, 2].into_iter().for_each(|index| first.set_online(get_time(0), create_member(index), "tablet".into()));
             first.set_offline(get_time(1), create_member(1).into());
             first.advance_time(get_time(3));
-            let mut second = start_presence(5 * HOUR, first.encode_changed_page(level));
-            assert_eq!(list_absences(&start_presence(9 * HOUR, second.encode_changed_page(level))), expected);
+            let mut second = start_presence(5 * HOUR, Some(encode_page(&mut first, version)));
+            assert_eq!(list_absences(&start_presence(9 * HOUR, Some(encode_page(&mut second, version)))), expected);
         }
     }
 }

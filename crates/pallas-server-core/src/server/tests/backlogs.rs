@@ -4,7 +4,6 @@ use pallas_codec::entry::WriteId;
 use pallas_wire::acceptor_message::AcceptorRequest;
 use pallas_wire::backlog::TurnBuilder;
 use pallas_wire::client_message::{ClientReply, ClientRequest, RequestPace};
-use pallas_wire::compatibility::Release;
 use pallas_wire::holder_message::HolderResponse;
 use pallas_wire::identity::Revocation;
 use pallas_wire::message::DeviceBody;
@@ -136,30 +135,6 @@ fn turns_go_to_one_device_at_a_time_and_the_status_counts_their_writes() {
     }
     cluster.wait_until(|cluster| cluster.get_status(0).backlog.is_none());
     assert_eq!(cluster.get_log(0).len(), 3 * BACKLOG_WRITE_COUNT);
-}
-
-#[test]
-fn a_device_of_release_0_2_gets_its_turn_as_the_credit_of_a_receipt() {
-    let mut cluster = Cluster::start_site(12);
-    cluster.disconnect_devices(&[0]);
-    cluster.devices[0].peer.release = Release::V0_2;
-    cluster.connect_devices(0, &[0]);
-    cluster.run_for_seconds(2);
-    let backlog = create_backlog(&mut cluster, 0);
-
-    for range in [0..1, 1..2, 2..390, 390..backlog.len()] {
-        let (writes, has_backlog) = (backlog[range.clone()].to_vec(), range.end < backlog.len());
-        cluster.devices[0].send_request(ClientRequest::Offer { writes, is_outbox_start: false, has_backlog });
-        cluster.wait_until(|cluster| cluster.devices[0].receipts.len() == range.end);
-    }
-
-    let credits = Vec::from_iter(cluster.devices[0].replies.iter().filter_map(|reply| match reply {
-        ClientReply::Saved { credit_bytes, .. } => Some(*credit_bytes),
-        ClientReply::Notice(_) => None,
-        other => panic!("unexpected reply {other:?}"),
-    }));
-    assert!(credits[1] > 10 * credits[0], "{credits:?}");
-    assert_eq!(cluster.get_log(0), list_ids(&backlog));
 }
 
 #[test]

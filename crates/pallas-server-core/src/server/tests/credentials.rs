@@ -3,15 +3,11 @@
 use std::time::Duration;
 
 use pallas_codec::signing::PublicKey;
-use pallas_wire::compatibility::Release;
 use pallas_wire::identity::Revocation;
 
 use super::cluster::{Cluster, create_fleet_key, create_site};
 use super::device_node::DeviceNode;
-use super::server_node::ServerDisk;
-use crate::GenesisState;
 use crate::ServerState::{Electing, Serving};
-use crate::archive::status::Advice;
 
 fn revoke_key(cluster: &mut Cluster, server: usize, key: PublicKey) {
     let revocation = Revocation::sign(&create_site(), key, None, &create_fleet_key());
@@ -114,30 +110,6 @@ fn a_voter_reports_a_spare_that_is_too_old_for_a_connection() {
 }
 
 #[test]
-fn a_new_credential_makes_a_spare_of_0_3_outdated_below_format_level_4() {
-    let mut cluster = Cluster::with_devices(7);
-    cluster.devices[6].peer.release = Release::V0_3;
-    cluster.add_server(ServerDisk { genesis: GenesisState::Pending, ..ServerDisk::default() });
-    cluster.connect_all(0);
-    cluster.wait_for_state(0, Serving);
-    let spare = cluster.add_server(ServerDisk::default());
-    cluster.servers[spare].peer.release = Release::V0_3;
-    cluster.connect_all(spare);
-    let evaluate_readiness = |cluster: &mut Cluster| {
-        cluster.run_for_seconds(30);
-        let readiness = cluster.get_status(0).archive.readiness.unwrap();
-        (readiness.min_spare_release, readiness.advice)
-    };
-    assert_eq!(evaluate_readiness(&mut cluster), ("0.3".into(), vec![]));
-
-    replace_credentials(&mut cluster, &[0]);
-    cluster.connect_devices(0, &[0]);
-
-    let expected = vec![Advice::UpgradeSpares { names: vec!["server-1".into()] }];
-    assert_eq!(evaluate_readiness(&mut cluster), ("0.4".into(), expected));
-}
-
-#[test]
 fn the_server_learns_of_a_spare_as_soon_as_a_voter_answers_its_probe() {
     let mut cluster = Cluster::start_site(7);
     // A heartbeat can coincide with only one of the two steps.
@@ -148,25 +120,6 @@ fn the_server_learns_of_a_spare_as_soon_as_a_voter_answers_its_probe() {
 
         assert_eq!(cluster.get_status(0).releases.other_servers.len(), expected_count);
     }
-}
-
-#[test]
-fn members_that_an_older_server_has_recorded_under_new_credentials_vote_for_a_newer_one() {
-    let mut cluster = Cluster::start_site(9);
-    cluster.servers[0].peer.release = Release::V0_3;
-    let devices = cluster.list_devices_except(&[]);
-    for &device in &devices {
-        replace_credentials(&mut cluster, &[device]);
-        cluster.connect_devices(0, &[device]);
-        cluster.run_for_seconds(120);
-    }
-    let write = cluster.save_write(0);
-    cluster.isolate_server(0);
-
-    let spare = cluster.start_spare(&devices);
-
-    cluster.wait_for_state(spare, Serving);
-    assert_eq!(cluster.get_log(spare), [write.id]);
 }
 
 #[test]

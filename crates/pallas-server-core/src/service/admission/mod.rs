@@ -8,12 +8,11 @@ use std::collections::{BTreeMap, HashMap};
 use pallas_codec::entry::WriteId;
 use pallas_model::erasure::ErasureIndex;
 use pallas_model::record::validate_key;
-use pallas_wire::compatibility::{Feature, FormatLevel};
+use pallas_wire::compatibility::FormatLevel;
 use pallas_wire::erasure::is_marker_write;
 use pallas_wire::identity::Peer;
 use pallas_wire::ids::ConnectionId;
 use pallas_wire::simulation::{Mutation, RareState};
-use pallas_wire::time::Instant;
 use pallas_wire::untagged_producers::UntaggedProducers;
 use pallas_wire::write::{AdmittedWrite, MAX_BATCH_CHANGES, MAX_WRITE_BYTES, Receipt, Rules, Write};
 
@@ -179,9 +178,7 @@ impl Admission {
         }
         let offered = writes.into_iter().enumerate().map(|(index, write)| {
             let authorization = authorize_write(&peer.access, &write).upgrade_rules(format_level);
-            let is_tag_evaluated = write.id.producer.has_store_tag()
-                && peer.supports(Feature::SharedStoreTags)
-                && authorization.rules >= Rules::V0_4;
+            let is_tag_evaluated = write.id.producer.has_store_tag() && authorization.rules >= Rules::V0_4;
             self.shared_tags.record_write(write.id);
             self.upgraded_stores.record_producer(write.id.producer);
             let admitted = AdmittedWrite { write, device: peer.name.clone(), authorization, context: None };
@@ -223,23 +220,6 @@ impl Admission {
         if let Some(write) = self.upgraded_stores.record_answer(connection, device, list) {
             self.push_recovered(Source::Annotation, vec![write]);
         }
-    }
-
-    /// Resumes the writes whose authors have had the time to request the markers that they lack.
-    pub fn resume_undecided_writes(&mut self, now: Instant) {
-        for connection in self.erasures.backlogs.take_resumed_connections(now) {
-            self.queues.schedule_turn(Source::Device(connection));
-        }
-    }
-
-    /// Queues the due starts and ends of logged backlogs, and returns whether there were any.
-    pub fn queue_backlog_records(&mut self) -> bool {
-        let writes = self.erasures.backlogs.logged.take_due_writes(&self.producers);
-        let has_writes = !writes.is_empty();
-        if has_writes {
-            self.push_recovered(Source::Erasure, writes);
-        }
-        has_writes
     }
 
     /// Queues the preconditions of the informed writes of `selection`, and returns whether there were any.
@@ -289,10 +269,6 @@ impl Admission {
             && let Some(source) = self.queues.pop_turn()
         {
             byte_count += self.serve_turn(source, &mut selection, &mut allowance);
-        }
-        // The end of a backlog is saved together with its last write.
-        if self.queue_backlog_records() && admits_offers {
-            self.serve_turn(Source::Erasure, &mut selection, &mut allowance);
         }
         if self.queue_precondition_lists(&selection) && admits_offers {
             self.serve_turn(Source::Annotation, &mut selection, &mut allowance);
@@ -367,7 +343,6 @@ impl Admission {
         allowance: &mut Allowance,
     ) {
         let id = offered.admitted.write.id;
-        self.erasures.record_dequeued(source, id);
         if self.upgraded_stores.queued_lists.remove(&id) {
             self.queues.schedule_all();
         }
@@ -468,6 +443,7 @@ mod tests {
     use pallas_model::record::append_writes;
     use pallas_wire::erasure::{BranchPosition, ErasureMarker, ErasureReason, InformedWrites};
     use pallas_wire::identity::Role;
+    use pallas_wire::time::Instant;
     use pallas_wire::write::Change;
 
     use super::*;
