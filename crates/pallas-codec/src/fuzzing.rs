@@ -9,6 +9,7 @@ use crate::compression::{compress, decompress};
 use crate::entry::{LogEntry, WriteId};
 use crate::erasure::{FragmentAuthenticator, MAX_FRAGMENTS, decode_fragments};
 use crate::hash::Hash;
+use crate::keyring::Keyring;
 use crate::property_testing::create_config;
 use crate::signing::{PublicKey, Signature};
 use crate::versioned::Format;
@@ -38,7 +39,7 @@ proptest! {
     #[test]
     fn rejects_unauthenticated_bytes(bytes in vec(any::<u8>(), 0..64), public_key: [u8; 32], signature: [[u8; 32]; 2]) {
         prop_assert!(KEY.decrypt("test", &bytes).is_err());
-        prop_assert!(FragmentAuthenticator::new(&KEY, Hash::default()).verify_fragment(0, &bytes).is_err());
+        prop_assert!(FragmentAuthenticator::new(&Keyring::new(KEY), Hash::default()).verify_fragment(0, &bytes).is_err());
         prop_assert!(!PublicKey(public_key).verify("test", &bytes, &Signature(signature)));
     }
 

@@ -8,6 +8,7 @@ pub mod erasure;
 #[cfg(test)]
 mod fuzzing;
 pub mod hash;
+pub mod keyring;
 pub mod mutation;
 #[cfg(test)]
 mod property_testing;

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::cipher::DecryptionError;
 use crate::compression::DecompressionError;
+use crate::keyring::{KeyId, KeyringError};
 
 /// Why encoded bytes could not be decoded. Only `Corrupt` data may be repaired or deleted; the rest is intact.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -18,6 +19,8 @@ pub enum DecodeError {
     TooOld { format: &'static str, version: u8, supported: u8 },
     #[error("{format} is corrupt: {reason}")]
     Corrupt { format: &'static str, reason: Corruption },
+    #[error("{format} is encrypted under key {key_id}, which this node lacks")]
+    UnknownKey { format: &'static str, key_id: KeyId },
 }
 
 /// What is wrong with corrupt input.
@@ -127,6 +130,14 @@ impl Format {
             Ok((value, [])) => Ok(value),
             Ok((_, trailing)) => Err(self.report_corruption(Corruption::TrailingBytes(trailing.len()))),
             Err(error) => Err(self.report_corruption(error)),
+        }
+    }
+
+    /// Returns the error for input of this format that did not decrypt.
+    pub fn report_keyring_error(self, error: KeyringError) -> DecodeError {
+        match error {
+            KeyringError::UnknownKey(key_id) => DecodeError::UnknownKey { format: self.name, key_id },
+            KeyringError::Corrupt(error) => self.report_corruption(error),
         }
     }
 

@@ -87,7 +87,9 @@ pub enum StorageError {
 impl From<DecodeError> for StorageError {
     fn from(error: DecodeError) -> Self {
         match error {
-            DecodeError::TooNew { .. } | DecodeError::TooOld { .. } => Self::Unsupported(error.to_string()),
+            DecodeError::TooNew { .. } | DecodeError::TooOld { .. } | DecodeError::UnknownKey { .. } => {
+                Self::Unsupported(error.to_string())
+            }
             DecodeError::Corrupt { .. } => Self::Corrupt,
         }
     }

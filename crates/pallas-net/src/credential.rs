@@ -3,6 +3,7 @@
 use std::path::Path;
 
 use pallas_codec::cipher::DataKey;
+use pallas_codec::keyring::Keyring;
 use pallas_codec::signing::{PublicKey, SigningKey};
 use pallas_codec::versioned::{DecodeError, Format};
 use pallas_wire::erasure::{ErasureOrder, ErasureTarget};
@@ -179,6 +180,11 @@ impl Credential {
     /// The site's data key, which only server credentials carry.
     pub fn data_key(&self) -> Result<&DataKey, CredentialError> {
         self.file.data_key.as_ref().ok_or_else(|| self.report_wrong_role(Role::Server))
+    }
+
+    /// Returns a keyring with the key of [`Self::data_key`].
+    pub fn create_keyring(&self) -> Result<Keyring, CredentialError> {
+        self.data_key().cloned().map(Keyring::new)
     }
 
     /// Returns a secret that only the holder of this credential can compute. Re-enrolment changes it.

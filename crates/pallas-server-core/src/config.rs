@@ -1,6 +1,6 @@
 //! The configuration of a [`Server`](crate::Server).
 
-use pallas_codec::cipher::DataKey;
+use pallas_codec::keyring::Keyring;
 use pallas_codec::signing::SigningKey;
 use pallas_wire::genesis::Genesis;
 use pallas_wire::identity::Site;
@@ -11,7 +11,7 @@ use crate::archive::ArchiveConfig;
 pub struct ServerConfig {
     pub site: Site,
     pub signing_key: SigningKey,
-    pub data_key: DataKey,
+    pub keyring: Keyring,
     pub genesis: GenesisState,
     pub archive: ArchiveConfig,
     /// The source of the candidate id and of all random choices. It must differ at every start (rule S3).

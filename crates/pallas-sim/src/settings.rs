@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use pallas_codec::cipher::DataKey;
+use pallas_codec::keyring::Keyring;
 use pallas_server_core::archive::ArchiveConfig;
 use pallas_wire::quorum::FAULT_BOUND;
 use pallas_wire::simulation::Mutation;
@@ -13,7 +14,7 @@ use strum::VariantArray;
 
 use crate::fault::Fault;
 
-pub(crate) const DATA_KEY: DataKey = DataKey([7; 32]);
+pub(crate) const KEYRING: Keyring = Keyring::new(DataKey([7; 32]));
 
 pub(crate) const SERVER_COUNT: usize = 4;
 

@@ -2,6 +2,7 @@
 
 use crate::cipher::DataKey;
 use crate::hash::Hash;
+use crate::keyring::Keyring;
 
 /// A tag only identifies which fragment is damaged. The stripe's hash decides whether the decoded data is right.
 pub const FRAGMENT_TAG_SIZE: usize = 8;
@@ -20,8 +21,9 @@ pub struct FragmentAuthenticator {
 }
 
 impl FragmentAuthenticator {
-    pub fn new(data_key: &DataKey, stripe_hash: Hash) -> Self {
-        Self { key: data_key.derive_subkey("pallas fragment tag"), stripe_hash }
+    /// Tags keep the initial key, so that no fragment looks damaged to a server that lacks a later one.
+    pub fn new(keyring: &Keyring, stripe_hash: Hash) -> Self {
+        Self { key: keyring.get_initial_key().derive_subkey("pallas fragment tag"), stripe_hash }
     }
 
     /// Returns what [`super::encode_fragments`] does, with a tag appended to each fragment.

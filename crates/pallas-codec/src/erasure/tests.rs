@@ -4,6 +4,7 @@ use rand::{Rng, SeedableRng};
 use super::*;
 use crate::cipher::DataKey;
 use crate::hash::Hash;
+use crate::keyring::Keyring;
 
 const DATA: &[u8] = b"Any k of the n fragments decode this stripe, whichever devices hold them.";
 
@@ -43,11 +44,15 @@ fn rejects_invalid_fragment_sets() {
 
 #[test]
 fn binds_a_tag_to_the_stripe_index_and_content() {
-    let authenticator = FragmentAuthenticator::new(&DataKey([1; 32]), Hash::compute(DATA));
+    let authenticator = FragmentAuthenticator::new(&Keyring::new(DataKey([1; 32])), Hash::compute(DATA));
     let mut tagged = authenticator.encode_tagged_fragments(DATA, 3, [5]).remove(0);
     assert_eq!(authenticator.verify_fragment(5, &tagged).unwrap(), encode_fragments(DATA, 3, [5])[0]);
     assert!(authenticator.verify_fragment(6, &tagged).is_err());
-    assert!(FragmentAuthenticator::new(&DataKey([1; 32]), Hash::default()).verify_fragment(5, &tagged).is_err());
+    assert!(
+        FragmentAuthenticator::new(&Keyring::new(DataKey([1; 32])), Hash::default())
+            .verify_fragment(5, &tagged)
+            .is_err()
+    );
     tagged[0] ^= 1;
     assert!(authenticator.verify_fragment(5, &tagged).is_err());
 }
@@ -55,7 +60,7 @@ fn binds_a_tag_to_the_stripe_index_and_content() {
 /// Devices keep fragments for months, so a library upgrade must not change them.
 #[test]
 fn matches_the_golden_vector() {
-    let authenticator = FragmentAuthenticator::new(&DataKey([1; 32]), Hash::compute(DATA));
+    let authenticator = FragmentAuthenticator::new(&Keyring::new(DataKey([1; 32])), Hash::compute(DATA));
     let fragments = [1, 2, 3, 24].map(|k| authenticator.encode_tagged_fragments(&DATA.repeat(50), k, 0..200).concat());
     assert_eq!(
         Hash::compute(&fragments.concat()).to_string(),

@@ -24,7 +24,9 @@ pub(super) trait Record: Serialize + DeserializeOwned + 'static {
     fn load(storage: &dyn Storage) -> Result<Self, StorageError> {
         let encoded = storage.get(Self::TABLE, Self::KEY)?.ok_or(StorageError::Corrupt)?;
         Self::FORMAT.decode_migrating(&encoded, Self::MIGRATIONS).map_err(|error| match error {
-            DecodeError::TooNew { .. } | DecodeError::TooOld { .. } => StorageError::Unsupported(error.to_string()),
+            DecodeError::TooNew { .. } | DecodeError::TooOld { .. } | DecodeError::UnknownKey { .. } => {
+                StorageError::Unsupported(error.to_string())
+            }
             DecodeError::Corrupt { .. } => StorageError::Corrupt,
         })
     }

@@ -1,10 +1,10 @@
 //! Encryption of the manifest and erasure coding of stripes. Every output is decoded again before it is used.
 
 use bytes::Bytes;
-use pallas_codec::cipher::DataKey;
 use pallas_codec::compression::{compress, decompress};
 use pallas_codec::erasure::{FRAGMENT_TAG_SIZE, FragmentAuthenticator, decode_fragments};
 use pallas_codec::hash::Hash;
+use pallas_codec::keyring::Keyring;
 use pallas_wire::stripe::verify_stripe;
 
 use super::effect::WorkError;
@@ -14,16 +14,16 @@ const METADATA_DOMAIN: &str = "pallas manifest";
 const MAX_METADATA_BYTES: usize = 256 << 20;
 
 /// Compresses and encrypts a part of the manifest, and checks that the result decodes to `payload`.
-pub fn encrypt_metadata(data_key: &DataKey, payload: &[u8]) -> Result<Vec<u8>, WorkError> {
-    let stripe = data_key.encrypt(METADATA_DOMAIN, &compress(payload));
-    if decrypt_metadata(data_key, &stripe)? != payload {
+pub fn encrypt_metadata(keyring: &Keyring, payload: &[u8]) -> Result<Vec<u8>, WorkError> {
+    let stripe = keyring.encrypt(METADATA_DOMAIN, &compress(payload));
+    if decrypt_metadata(keyring, &stripe)? != payload {
         return Err(WorkError::from_cause("a manifest stripe does not decode to its input"));
     }
     Ok(stripe)
 }
 
-pub fn decrypt_metadata(data_key: &DataKey, stripe: &[u8]) -> Result<Vec<u8>, WorkError> {
-    let compressed = data_key.decrypt(METADATA_DOMAIN, stripe).map_err(WorkError::from_cause)?;
+pub fn decrypt_metadata(keyring: &Keyring, stripe: &[u8]) -> Result<Vec<u8>, WorkError> {
+    let compressed = keyring.decrypt(METADATA_DOMAIN, stripe).map_err(WorkError::from_cause)?;
     decompress(&compressed, MAX_METADATA_BYTES).map_err(WorkError::from_cause)
 }
 
@@ -35,8 +35,8 @@ pub struct StripeCoder {
 }
 
 impl StripeCoder {
-    pub fn new(data_key: &DataKey, hash: Hash, data_count: u8) -> Self {
-        Self { authenticator: FragmentAuthenticator::new(data_key, hash), hash, data_count: data_count.into() }
+    pub fn new(keyring: &Keyring, hash: Hash, data_count: u8) -> Self {
+        Self { authenticator: FragmentAuthenticator::new(keyring, hash), hash, data_count: data_count.into() }
     }
 
     /// Returns the fragments of `stripe` at `indexes`, after checking that each of them decodes to the stripe's hash.
@@ -79,14 +79,16 @@ impl StripeCoder {
 
 #[cfg(test)]
 mod tests {
+    use pallas_codec::cipher::DataKey;
+
     use super::*;
 
-    const KEY: DataKey = DataKey([3; 32]);
+    const KEYRING: Keyring = Keyring::new(DataKey([3; 32]));
 
     #[test]
     fn a_bit_flip_in_any_new_fragment_fails_the_check() {
         let stripe: Vec<u8> = (0..=u8::MAX).collect();
-        let coder = StripeCoder::new(&KEY, Hash::compute(&stripe), 3);
+        let coder = StripeCoder::new(&KEYRING, Hash::compute(&stripe), 3);
         let indexes = [0, 1, 2, 3, 4, 5, 6];
         let intact: Vec<_> = indexes.into_iter().zip(coder.encode_fragments(&stripe, &indexes).unwrap()).collect();
         let flipped_input: Vec<u8> = stripe.iter().map(|byte| byte ^ 1).collect();
@@ -106,7 +108,7 @@ mod tests {
     #[test]
     fn fragments_from_separate_calls_decode_together() {
         let stripe = vec![9; 1000];
-        let coder = StripeCoder::new(&KEY, Hash::compute(&stripe), 3);
+        let coder = StripeCoder::new(&KEYRING, Hash::compute(&stripe), 3);
         let fragments = [1, 40, 200].map(|index| (index, coder.encode_fragments(&stripe, &[index]).unwrap().remove(0)));
         assert_eq!(coder.decode_stripe(&fragments).unwrap(), stripe);
     }

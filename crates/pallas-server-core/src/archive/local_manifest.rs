@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use pallas_codec::cipher::DataKey;
 use pallas_codec::hash::Hash;
+use pallas_codec::keyring::Keyring;
 use pallas_wire::stripe::{Stripe, StripeContent};
 use serde::{Deserialize, Serialize};
 
@@ -52,18 +52,18 @@ pub struct LocalManifest {
 
 impl LocalManifest {
     /// Returns `None` unless `root` is a readable root. `read_stripe` must return only verified stripes.
-    pub fn read(data_key: &DataKey, root: Hash, read_stripe: impl Fn(Hash) -> Option<Bytes>) -> Option<Self> {
-        Self::read_with(data_key, root, &read_stripe, |hash| read_stripe(hash).is_some())
+    pub fn read(keyring: &Keyring, root: Hash, read_stripe: impl Fn(Hash) -> Option<Bytes>) -> Option<Self> {
+        Self::read_with(keyring, root, &read_stripe, |hash| read_stripe(hash).is_some())
     }
 
     /// As [`Self::read`], but reads only the root and the pages, and asks `is_readable` about the other stripes.
     pub fn read_with(
-        data_key: &DataKey,
+        keyring: &Keyring,
         root: Hash,
         read_stripe: impl Fn(Hash) -> Option<Bytes>,
         mut is_readable: impl FnMut(Hash) -> bool,
     ) -> Option<Self> {
-        let (mut manifest, mut unreadable_stripes) = read_pages(data_key, root, &read_stripe)?;
+        let (mut manifest, mut unreadable_stripes) = read_pages(keyring, root, &read_stripe)?;
         let required = manifest.list_stripes().required;
         unreadable_stripes.extend(required.into_iter().filter(|&hash| !is_readable(hash)));
         manifest.remove_lost_stripes(&unreadable_stripes);
@@ -72,11 +72,11 @@ impl LocalManifest {
 
     /// Returns the hash and size of `root` and of each stripe that its readable pages list. It reads no data stripe.
     pub fn list_contents(
-        data_key: &DataKey,
+        keyring: &Keyring,
         root: &Stripe,
         read_stripe: impl Fn(Hash) -> Option<Bytes>,
     ) -> Vec<StripeContent> {
-        let (manifest, _) = read_pages(data_key, root.hash(), read_stripe).unwrap_or_default();
+        let (manifest, _) = read_pages(keyring, root.hash(), read_stripe).unwrap_or_default();
         let others = manifest.iter_stripes().filter(|stripe| stripe.hash() != root.hash());
         others.map(|stripe| stripe.content).chain([root.content]).collect()
     }
@@ -84,11 +84,11 @@ impl LocalManifest {
 
 /// Returns the manifest with its readable pages, and the hashes of the other pages.
 fn read_pages(
-    data_key: &DataKey,
+    keyring: &Keyring,
     root: Hash,
     read_stripe: impl Fn(Hash) -> Option<Bytes>,
 ) -> Option<(Manifest, BTreeSet<Hash>)> {
-    let read_payload = |hash| decrypt_metadata(data_key, &read_stripe(hash)?).ok();
+    let read_payload = |hash| decrypt_metadata(keyring, &read_stripe(hash)?).ok();
     let stripe = Stripe { content: StripeContent { hash: root, size: 0 }, data_count: 1, locations: Vec::new() };
     let mut manifest = Manifest::decode_root(Arc::new(stripe), &read_payload(root)?).ok()?;
     let mut unreadable_stripes = BTreeSet::new();

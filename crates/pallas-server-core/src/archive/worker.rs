@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use bytes::Bytes;
-use pallas_codec::cipher::DataKey;
 use pallas_codec::entry::WritePosition;
 use pallas_codec::hash::Hash;
+use pallas_codec::keyring::Keyring;
 use pallas_wire::query::{Query, QueryResult};
 use pallas_wire::stripe::{FragmentId, StripeContent, verify_stripe};
 
@@ -45,15 +45,15 @@ pub trait WorkspaceIo {
 }
 
 /// Runs `work`. [`Work::CompareScratch`] and [`Work::DiscardScratch`] span workspaces, so they are left to the caller.
-pub fn run_work(io: &mut impl WorkspaceIo, data_key: &DataKey, work: Work) -> WorkResult {
+pub fn run_work(io: &mut impl WorkspaceIo, keyring: &Keyring, work: Work) -> WorkResult {
     match work {
         Work::ListStripes => io.list_inventory().map(WorkOutput::Listed),
         Work::CollectFragments { hash, data_count, kept_indexes, fragments } => {
             let first_id = FragmentId { stripe: hash, data_count, index: 0 };
-            collect_fragments(io, data_key, first_id, &kept_indexes, fragments)
+            collect_fragments(io, keyring, first_id, &kept_indexes, fragments)
         }
         Work::ReadMetadata(hash) => {
-            Ok(WorkOutput::Metadata { hash, payload: decrypt_metadata(data_key, &read_verified_stripe(io, hash)?)? })
+            Ok(WorkOutput::Metadata { hash, payload: decrypt_metadata(keyring, &read_verified_stripe(io, hash)?)? })
         }
         Work::IngestStripe(hash) => {
             let stripe = read_verified_stripe(io, hash)?;
@@ -65,11 +65,11 @@ pub fn run_work(io: &mut impl WorkspaceIo, data_key: &DataKey, work: Work) -> Wo
         Work::SurveyErasures { after, seed } => Ok(WorkOutput::Surveyed(io.survey_erasures(after, seed)?.into())),
         Work::RewriteSegment { positions, values, max_bytes } => io.rewrite_segment(positions, &values, max_bytes),
         Work::BuildMetadata(payloads) => {
-            let stripes = payloads.iter().map(|payload| write_metadata(io, data_key, payload));
+            let stripes = payloads.iter().map(|payload| write_metadata(io, keyring, payload));
             Ok(WorkOutput::Built { attachment_count: 0, stripes: stripes.collect::<WorkResult<_>>()?, raw_bytes: 0 })
         }
         Work::EncodeFragments { hash, data_count, indexes } => {
-            let coder = StripeCoder::new(data_key, hash, data_count);
+            let coder = StripeCoder::new(keyring, hash, data_count);
             Ok(WorkOutput::Encoded {
                 hash,
                 fragments: coder.encode_fragments(&read_verified_stripe(io, hash)?, &indexes)?,
@@ -103,13 +103,13 @@ fn read_verified_stripe(io: &mut impl WorkspaceIo, hash: Hash) -> WorkResult<Byt
 
 fn collect_fragments(
     io: &mut impl WorkspaceIo,
-    data_key: &DataKey,
+    keyring: &Keyring,
     first_id: FragmentId,
     kept_indexes: &[u8],
     mut fragments: Vec<(u8, Bytes)>,
 ) -> WorkResult {
     let FragmentId { stripe: hash, data_count, .. } = first_id;
-    let coder = StripeCoder::new(data_key, hash, data_count);
+    let coder = StripeCoder::new(keyring, hash, data_count);
     let read_kept = |&index: &u8| Some((index, io.read_fragment(FragmentId { index, ..first_id })?));
     fragments.extend(kept_indexes.iter().filter_map(read_kept));
     fragments.retain(|(index, fragment)| coder.is_authentic(*index, fragment));
@@ -123,8 +123,8 @@ fn collect_fragments(
     Ok(WorkOutput::Incomplete { hash, kept_indexes: fragments.into_iter().map(|(index, _)| index).collect() })
 }
 
-fn write_metadata(io: &mut impl WorkspaceIo, data_key: &DataKey, payload: &[u8]) -> WorkResult<StripeContent> {
-    let stripe = encrypt_metadata(data_key, payload)?;
+fn write_metadata(io: &mut impl WorkspaceIo, keyring: &Keyring, payload: &[u8]) -> WorkResult<StripeContent> {
+    let stripe = encrypt_metadata(keyring, payload)?;
     let content = StripeContent { hash: Hash::compute(&stripe), size: stripe.len() as u32 };
     io.write_stripe(content.hash, stripe.into())?;
     Ok(content)

@@ -442,7 +442,7 @@ impl Service {
             writes,
             saved_position: replicator.saved().batch,
         };
-        let batch = self.log.append_batch_with(batch.encrypt(&context.config.data_key), |_| chunked_writes);
+        let batch = self.log.append_batch_with(batch.encrypt(&context.config.keyring), |_| chunked_writes);
         context.archive.ledger_mut().reserve_batch(batch.end, segment_bytes, batch.is_sealable);
         Some(batch)
     }

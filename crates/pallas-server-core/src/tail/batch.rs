@@ -1,9 +1,9 @@
 //! The format of a batch, and the chaining of batches into the log (rule T1).
 
 use bytes::Bytes;
-use pallas_codec::cipher::DataKey;
 use pallas_codec::compression::{compress, decompress};
 use pallas_codec::hash::Hash;
+use pallas_codec::keyring::Keyring;
 use pallas_codec::versioned::{DecodeError, Format, migrate};
 use pallas_wire::ids::{BatchPosition, Epoch, LogPoint};
 use pallas_wire::simulation::RareState;
@@ -69,16 +69,16 @@ pub struct EncryptedBatch {
 }
 
 impl Batch {
-    pub fn encrypt(self, data_key: &DataKey) -> EncryptedBatch {
-        let ciphertext = Bytes::from(data_key.encrypt(ENCRYPTION_DOMAIN, &compress(&FORMAT.encode(&self))));
+    pub fn encrypt(self, keyring: &Keyring) -> EncryptedBatch {
+        let ciphertext = Bytes::from(keyring.encrypt(ENCRYPTION_DOMAIN, &compress(&FORMAT.encode(&self))));
         EncryptedBatch { batch: self, hash: Hash::compute(&ciphertext), ciphertext }
     }
 }
 
 impl EncryptedBatch {
-    pub fn decrypt(data_key: &DataKey, ciphertext: Bytes) -> Result<Self, DecodeError> {
+    pub fn decrypt(keyring: &Keyring, ciphertext: Bytes) -> Result<Self, DecodeError> {
         let compressed =
-            data_key.decrypt(ENCRYPTION_DOMAIN, &ciphertext).map_err(|error| FORMAT.report_corruption(error))?;
+            keyring.decrypt(ENCRYPTION_DOMAIN, &ciphertext).map_err(|error| FORMAT.report_keyring_error(error))?;
         Ok(Self { batch: decode_compressed::<BatchV1, _>(&compressed)?, hash: Hash::compute(&ciphertext), ciphertext })
     }
 }

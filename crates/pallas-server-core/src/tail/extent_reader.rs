@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use pallas_codec::cipher::DataKey;
 use pallas_codec::erasure::{FragmentAuthenticator, decode_fragments};
+use pallas_codec::keyring::Keyring;
 use pallas_wire::acceptor_message::{AcceptorRequest, AcceptorResponse, TailFragment, TailInventory};
 use pallas_wire::ids::{BatchPosition, Member};
 use pallas_wire::position_set::PositionSet;
@@ -250,13 +250,13 @@ impl ExtentReader {
                 self.mean_fragment_bytes = FRAGMENT_HEADER_BYTES + byte_count / fragments.len().max(1) as u64;
                 state.last_progress = context.now;
                 unreadable.iter().for_each(|&position| self.mark_damaged(index, position));
-                fragments.iter().for_each(|fragment| self.insert_fragment(&context.config.data_key, index, fragment));
+                fragments.iter().for_each(|fragment| self.insert_fragment(&context.config.keyring, index, fragment));
             }
             _ => {}
         }
     }
 
-    fn insert_fragment(&mut self, data_key: &DataKey, index: usize, fragment: &TailFragment) {
+    fn insert_fragment(&mut self, keyring: &Keyring, index: usize, fragment: &TailFragment) {
         let TailFragment { position, batch_hash, ref data } = *fragment;
         self.received_count += 1;
         self.received_bytes += (data.len() + size_of_val(&batch_hash)) as u64;
@@ -264,8 +264,7 @@ impl ExtentReader {
             return;
         }
         let fragment_index = self.members[index].fragment_index;
-        let Ok(untagged) = FragmentAuthenticator::new(data_key, batch_hash).verify_fragment(fragment_index, data)
-        else {
+        let Ok(untagged) = FragmentAuthenticator::new(keyring, batch_hash).verify_fragment(fragment_index, data) else {
             return self.mark_damaged(index, position);
         };
         let fragments = self.fragments.entry(position).or_default();
@@ -275,7 +274,7 @@ impl ExtentReader {
         }
         let batch = decode_fragments(self.extent.ensemble.data_count, std::mem::take(fragments))
             .ok()
-            .and_then(|ciphertext| EncryptedBatch::decrypt(data_key, ciphertext.into()).ok());
+            .and_then(|ciphertext| EncryptedBatch::decrypt(keyring, ciphertext.into()).ok());
         match batch.filter(|decoded| decoded.hash == batch_hash && decoded.batch.position == position) {
             Some(batch) => self.insert_batch(batch),
             None => self.mark_damaged(index, position),

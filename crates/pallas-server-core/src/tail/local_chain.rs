@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use pallas_codec::cipher::DataKey;
+use pallas_codec::keyring::Keyring;
 use pallas_wire::ids::LogPoint;
 use pallas_wire::register::{EpochStart, RegisterValue};
 use pallas_wire::simulation::RareState;
@@ -72,14 +72,14 @@ pub struct LocalTail {
 
 impl LocalTail {
     /// Reads the writes after the sealed position of `value`. `ciphertexts` may be in any order, stale or damaged.
-    pub fn read(data_key: &DataKey, value: &RegisterValue, ciphertexts: impl IntoIterator<Item = Bytes>) -> Self {
-        let (batches, has_damage) = decrypt_batches(data_key, ciphertexts);
+    pub fn read(keyring: &Keyring, value: &RegisterValue, ciphertexts: impl IntoIterator<Item = Bytes>) -> Self {
+        let (batches, has_damage) = decrypt_batches(keyring, ciphertexts);
         Self::assemble(&batches, has_damage, value.archive.sealed, &value.epoch_history)
     }
 
     /// Reads the writes from the oldest batch on, some of which may be sealed. `end` counts only these writes.
-    pub fn read_without_value(data_key: &DataKey, ciphertexts: impl IntoIterator<Item = Bytes>) -> Self {
-        let (batches, has_damage) = decrypt_batches(data_key, ciphertexts);
+    pub fn read_without_value(keyring: &Keyring, ciphertexts: impl IntoIterator<Item = Bytes>) -> Self {
+        let (batches, has_damage) = decrypt_batches(keyring, ciphertexts);
         let oldest = batches.iter().min_by_key(|local| local.batch.position);
         let batch_hash = oldest.map(|local| local.batch.previous_hash).unwrap_or_default();
         Self::assemble(&batches, has_damage, LogPoint { batch_hash, ..LogPoint::default() }, &[])
@@ -97,17 +97,16 @@ impl LocalTail {
 }
 
 /// Returns the intact batches, and whether there are others.
-pub fn decrypt_batches(
-    data_key: &DataKey,
-    ciphertexts: impl IntoIterator<Item = Bytes>,
-) -> (Vec<EncryptedBatch>, bool) {
+pub fn decrypt_batches(keyring: &Keyring, ciphertexts: impl IntoIterator<Item = Bytes>) -> (Vec<EncryptedBatch>, bool) {
     let mut has_damage = false;
-    let decrypt = |ciphertext| EncryptedBatch::decrypt(data_key, ciphertext).inspect_err(|_| has_damage = true).ok();
+    let decrypt = |ciphertext| EncryptedBatch::decrypt(keyring, ciphertext).inspect_err(|_| has_damage = true).ok();
     (ciphertexts.into_iter().filter_map(decrypt).collect(), has_damage)
 }
 
 #[cfg(test)]
 mod tests {
+    use pallas_codec::cipher::DataKey;
+
     use pallas_codec::hash::Hash;
     use pallas_wire::ids::{BatchPosition, Epoch};
 
@@ -123,7 +122,7 @@ mod tests {
             chunk: None,
             writes: Vec::new(),
         };
-        batch.encrypt(&DataKey([1; 32]))
+        batch.encrypt(&Keyring::new(DataKey([1; 32])))
     }
 
     #[test]

@@ -95,7 +95,7 @@ impl TailRecovery {
 
     /// Uses the local batches that a hash chain connects to the adopted value.
     pub fn use_local_batches(&mut self, context: &mut Context, roster: &Roster, ciphertexts: Vec<Bytes>) {
-        let (batches, _) = decrypt_batches(&context.config.data_key, ciphertexts);
+        let (batches, _) = decrypt_batches(&context.config.keyring, ciphertexts);
         self.local_hashes = Some(batches.iter().map(|local| local.hash).collect());
         insert_local_batches(&mut self.readers, &batches);
         if self.excluded.is_some() {

@@ -292,7 +292,7 @@ impl Replicator {
 }
 
 fn encode_fragments(context: &Context, ensemble: &Ensemble, batch: &LoggedBatch) -> Vec<Option<Bytes>> {
-    FragmentAuthenticator::new(&context.config.data_key, batch.end.batch_hash)
+    FragmentAuthenticator::new(&context.config.keyring, batch.end.batch_hash)
         .encode_tagged_fragments(&batch.ciphertext, ensemble.data_count, 0..ensemble.members.len())
         .into_iter()
         .map(|fragment| Some(fragment.into()))

@@ -84,8 +84,8 @@ impl StoreReader {
 
     fn open_copy(&self) -> std::result::Result<CopyReader, CopyError> {
         create_private_directory(&self.scratch_directory)?;
-        let CopyWriter { data_directory, data_key, .. } = &self.copy;
-        CopyReader::open(&self.copy.take_snapshot()?, data_directory, data_key, &self.scratch_directory)
+        let CopyWriter { data_directory, keyring, .. } = &self.copy;
+        CopyReader::open(&self.copy.take_snapshot()?, data_directory, keyring, &self.scratch_directory)
     }
 
     fn get_state(&self) -> Result<(ServerState, Option<u64>)> {

@@ -10,7 +10,7 @@ use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
-use pallas_codec::cipher::DataKey;
+use pallas_codec::keyring::Keyring;
 use pallas_server_core::archive::worker::run_work;
 use pallas_server_core::archive::{
     ArchiveEffect, ArchiveEvent, JobId, Prefetcher, Work, WorkError, WorkOutput, Workspace,
@@ -35,7 +35,7 @@ const CODING_THREAD_COUNT: usize = 2;
 pub struct ArchiveExecutor(Arc<SharedState>);
 
 struct SharedState {
-    data_key: DataKey,
+    keyring: Keyring,
     live: DiskWorkspace,
     scratch: Mutex<ScratchWorkspace>,
     salvage: Mutex<SalvageWorkspace>,
@@ -78,7 +78,7 @@ impl ArchiveExecutor {
     pub(crate) fn new(
         data_directory: &Path,
         seed_directory: Option<&Path>,
-        data_key: DataKey,
+        keyring: Keyring,
         store: Arc<RecordStore>,
         copy: CopyWriter,
         on_event: impl Fn(ArchiveEvent) + Send + Sync + 'static,
@@ -86,7 +86,7 @@ impl ArchiveExecutor {
         // One thread more than there are cores keeps them busy during an fsync.
         let ingest_thread_count = (std::thread::available_parallelism()?.get() + 1).min(MAX_INGEST_THREAD_COUNT);
         Ok(Self(Arc::new(SharedState {
-            data_key,
+            keyring,
             scratch: Mutex::new(ScratchWorkspace::new(data_directory.join("drill"), store.clone())?),
             salvage: Mutex::new(SalvageWorkspace::new(data_directory, seed_directory)),
             live: DiskWorkspace {
@@ -128,11 +128,11 @@ impl ArchiveExecutor {
             }
             let result = match workspace {
                 Workspace::Live => match state.live.files.restore_directory() {
-                    Ok(()) => run_work(&mut state.live.clone(), &state.data_key, work),
+                    Ok(()) => run_work(&mut state.live.clone(), &state.keyring, work),
                     Err(error) => Err(error.into()),
                 },
-                Workspace::Salvage => state.salvage.lock().run_work(&state.data_key, work),
-                Workspace::Scratch => state.scratch.lock().run_work(&state.data_key, work),
+                Workspace::Salvage => state.salvage.lock().run_work(&state.keyring, work),
+                Workspace::Scratch => state.scratch.lock().run_work(&state.keyring, work),
             };
             (state.on_event)(ArchiveEvent::Finished { job, result });
         };

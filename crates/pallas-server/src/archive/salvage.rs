@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use pallas_codec::cipher::DataKey;
+use pallas_codec::keyring::Keyring;
 use pallas_net::files::ignore_not_found;
 use pallas_server_core::archive::worker::{WorkResult, run_work};
 use pallas_server_core::archive::{Work, WorkError, WorkOutput};
@@ -24,7 +24,7 @@ impl SalvageWorkspace {
         Self { data_directory: data_directory.into(), seed_directories, workspace: None }
     }
 
-    pub fn run_work(&mut self, data_key: &DataKey, work: Work) -> WorkResult {
+    pub fn run_work(&mut self, keyring: &Keyring, work: Work) -> WorkResult {
         let directory = self.data_directory.join("salvage");
         let workspace = match (&work, &mut self.workspace) {
             (Work::DiscardScratch, slot) => {
@@ -34,11 +34,11 @@ impl SalvageWorkspace {
             }
             (_, Some(workspace)) => workspace,
             (_, slot) => {
-                let store = Arc::new(RecordStore::open(directory.join("records"), data_key)?);
+                let store = Arc::new(RecordStore::open(directory.join("records"), keyring)?);
                 let workspace = DiskWorkspace::open(&directory, store).map_err(WorkError::from_cause)?;
                 slot.insert(DiskWorkspace { seed_directories: self.seed_directories.clone(), ..workspace })
             }
         };
-        run_work(workspace, data_key, work)
+        run_work(workspace, keyring, work)
     }
 }

@@ -4,7 +4,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use pallas_codec::cipher::DataKey;
+use pallas_codec::keyring::Keyring;
 use pallas_net::files::ignore_not_found;
 use pallas_server_core::archive::worker::{WorkResult, run_work};
 use pallas_server_core::archive::{Work, WorkError, WorkOutput};
@@ -29,7 +29,7 @@ impl ScratchWorkspace {
         Ok(scratch)
     }
 
-    pub fn run_work(&mut self, data_key: &DataKey, work: Work) -> WorkResult {
+    pub fn run_work(&mut self, keyring: &Keyring, work: Work) -> WorkResult {
         if matches!(work, Work::ListStripes | Work::DiscardScratch) {
             self.discard_files().map_err(WorkError::from_cause)?;
         }
@@ -41,12 +41,12 @@ impl ScratchWorkspace {
         match (work, &mut self.workspace) {
             (Work::DiscardScratch, _) => Ok(WorkOutput::Done),
             (Work::ListStripes, slot) => {
-                let store = Arc::new(RecordStore::open(self.directory.join("records"), data_key)?);
+                let store = Arc::new(RecordStore::open(self.directory.join("records"), keyring)?);
                 let workspace = DiskWorkspace::open(&self.directory, store).map_err(WorkError::from_cause)?;
-                run_work(slot.insert(workspace), data_key, Work::ListStripes)
+                run_work(slot.insert(workspace), keyring, Work::ListStripes)
             }
             (Work::CompareScratch, Some(workspace)) => compare_stores(&workspace.store, &self.live_store),
-            (work, Some(workspace)) => run_work(workspace, data_key, work),
+            (work, Some(workspace)) => run_work(workspace, keyring, work),
             (_, None) => Err(WorkError::from_cause("the drill's workspace has been discarded")),
         }
     }

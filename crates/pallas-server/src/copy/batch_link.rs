@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use pallas_codec::cipher::DataKey;
 use pallas_codec::hash::Hash;
+use pallas_codec::keyring::Keyring;
 use pallas_codec::versioned::Format;
 use pallas_server_core::EncryptedBatch;
 use pallas_wire::ids::{BatchPosition, Epoch};
@@ -33,7 +33,7 @@ pub(super) struct BatchLink {
 }
 
 impl LogRow {
-    pub fn new(batch: StoredBatch, data_key: &DataKey) -> Self {
+    pub fn new(batch: StoredBatch, keyring: &Keyring) -> Self {
         let encode_link = |EncryptedBatch { batch, hash, .. }| {
             let position_counts = batch.writes.iter().map(|admitted| admitted.write.position_count());
             append_checksum(FORMAT.encode(&BatchLink {
@@ -44,12 +44,12 @@ impl LogRow {
                 position_count: batch.chunk.is_none_or(|chunk| !chunk.is_last).then(|| position_counts.sum()),
             }))
         };
-        Self { link: EncryptedBatch::decrypt(data_key, batch.ciphertext.clone()).ok().map(encode_link), batch }
+        Self { link: EncryptedBatch::decrypt(keyring, batch.ciphertext.clone()).ok().map(encode_link), batch }
     }
 
-    pub fn is_intact(&self, data_key: Option<&DataKey>) -> bool {
-        (self.link.is_some() || data_key.is_none()) && self.verify_link().is_some()
-            || data_key.is_some_and(|data_key| EncryptedBatch::decrypt(data_key, self.batch.ciphertext.clone()).is_ok())
+    pub fn is_intact(&self, keyring: Option<&Keyring>) -> bool {
+        (self.link.is_some() || keyring.is_none()) && self.verify_link().is_some()
+            || keyring.is_some_and(|keyring| EncryptedBatch::decrypt(keyring, self.batch.ciphertext.clone()).is_ok())
     }
 
     /// Returns whether the batch is of another branch than the log that ends at `mark`, and is no part of that log.

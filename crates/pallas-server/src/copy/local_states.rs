@@ -17,8 +17,8 @@ use crate::archive::StripeFiles;
 impl CopyWriter {
     /// The directory is read at each call, because its disk may be plugged in later.
     pub fn list_seed_values(&self) -> Vec<LocalValue> {
-        let files = self.seed_directory.iter().flat_map(|directory| read_seed_bases(directory, &self.data_key));
-        files.filter_map(|file| file.decrypt(&self.data_key)).collect()
+        let files = self.seed_directory.iter().flat_map(|directory| read_seed_bases(directory, &self.keyring));
+        files.filter_map(|file| file.decrypt(&self.keyring)).collect()
     }
 
     /// Lists the value files of the history of `current` that belong to another branch. It reads no file.
@@ -34,9 +34,9 @@ impl CopyWriter {
         let mut results = BTreeMap::new();
         let mut is_readable = |hash| *results.entry(hash).or_insert_with(|| read_stripe(hash).is_some());
         let verify_state = |file: ValueFile| {
-            let (value, end) = (file.decrypt(&self.data_key)?.value, file.read_tail(&self.data_key)?.end);
+            let (value, end) = (file.decrypt(&self.keyring)?.value, file.read_tail(&self.keyring)?.end);
             let manifest = value.archive.manifest.as_ref().map_or(Some(LocalManifest::default()), |root| {
-                LocalManifest::read_with(&self.data_key, root.hash(), read_stripe, &mut is_readable)
+                LocalManifest::read_with(&self.keyring, root.hash(), read_stripe, &mut is_readable)
             });
             Some(LocalState { value, manifest, end })
         };

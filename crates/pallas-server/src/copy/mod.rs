@@ -23,8 +23,8 @@ use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use itertools::Itertools;
-use pallas_codec::cipher::DataKey;
 use pallas_codec::hash::Hash;
+use pallas_codec::keyring::Keyring;
 use pallas_net::files::FileError;
 use pallas_server_core::local_copy::list_retained_stripes;
 use pallas_status::finding::format_bytes;
@@ -138,7 +138,7 @@ pub struct CopySnapshot {
 
 impl CopySnapshot {
     /// Reads a directory that no server is using, and changes nothing in it.
-    pub fn read_directory(directory: &Path, data_key: Option<&DataKey>) -> Result<Self, CopyError> {
+    pub fn read_directory(directory: &Path, keyring: Option<&Keyring>) -> Result<Self, CopyError> {
         directory.read_dir().map_err(FileError::wrap("list", directory))?;
         let mut values = ValueDirectory::read(directory);
         values.require_readable()?;
@@ -161,10 +161,10 @@ impl CopySnapshot {
             is_batch_log_damaged,
             mark,
             is_partial_transfer,
-            has_unchecked_batches: data_key.is_none() && rows.iter().any(|row| row.link.is_none()),
+            has_unchecked_batches: keyring.is_none() && rows.iter().any(|row| row.link.is_none()),
             ..Self::default()
         };
-        snapshot.attach_batches(rows, data_key);
+        snapshot.attach_batches(rows, keyring);
         Ok(snapshot)
     }
 
@@ -174,9 +174,9 @@ impl CopySnapshot {
     }
 
     /// Moves `rows` into the newest complete value, so that the value files and stripes are a whole copy.
-    fn attach_batches(&mut self, rows: BTreeSet<LogRow>, data_key: Option<&DataKey>) {
+    fn attach_batches(&mut self, rows: BTreeSet<LogRow>, keyring: Option<&Keyring>) {
         match self.values.iter_mut().rfind(|file| file.summary.is_complete) {
-            Some(newest) => self.is_batch_log_damaged |= newest.attach_batches(&rows, data_key, self.mark),
+            Some(newest) => self.is_batch_log_damaged |= newest.attach_batches(&rows, keyring, self.mark),
             None => self.batches = rows.into_iter().map(|row| row.batch).collect(),
         }
     }

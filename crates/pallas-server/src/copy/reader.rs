@@ -2,9 +2,9 @@
 
 use std::path::Path;
 
-use pallas_codec::cipher::DataKey;
 use pallas_codec::entry::WritePosition;
 use pallas_codec::hash::Hash;
+use pallas_codec::keyring::Keyring;
 use pallas_net::files::FileError;
 use pallas_server_core::LocalTail;
 use pallas_server_core::local_copy::{LocalManifest, LocalValue};
@@ -29,17 +29,17 @@ impl CopyReader {
     pub fn open(
         snapshot: &CopySnapshot,
         directory: &Path,
-        data_key: &DataKey,
+        keyring: &Keyring,
         scratch_parent: &Path,
     ) -> Result<Self, CopyError> {
         let stripes = StripeFiles::open_seed(directory);
-        let (manifest, base) = select_base(snapshot, &stripes, data_key).ok_or_else(|| {
-            let is_foreign = snapshot.values.last().is_some_and(|file| file.decrypt(data_key).is_none());
+        let (manifest, base) = select_base(snapshot, &stripes, keyring).ok_or_else(|| {
+            let is_foreign = snapshot.values.last().is_some_and(|file| file.decrypt(keyring).is_none());
             if is_foreign { CopyError::WrongKey(directory.into()) } else { CopyError::NoHistory(directory.into()) }
         })?;
         let scratch = TempDir::with_prefix_in("pallas-export-", scratch_parent)
             .map_err(FileError::wrap("create a directory in", scratch_parent))?;
-        let store = RecordStore::open(scratch.path(), data_key)?;
+        let store = RecordStore::open(scratch.path(), keyring)?;
         let source = stripes.clone();
         store.set_stripe_source(move |hash| source.read_verified_stripe(hash));
         // `par_bridge` starts them in order, so dictionaries precede their blocks.
@@ -58,8 +58,8 @@ impl CopyReader {
         let value = base.as_ref().map(|base| &base.value);
         let ciphertexts = batches.clone().map(|batch| batch.ciphertext.clone());
         let mut tail = match value {
-            Some(value) => LocalTail::read(data_key, value, ciphertexts),
-            None => LocalTail::read_without_value(data_key, ciphertexts),
+            Some(value) => LocalTail::read(keyring, value, ciphertexts),
+            None => LocalTail::read_without_value(keyring, ciphertexts),
         };
         if value.is_none() {
             let write_ids = Vec::from_iter(tail.writes.iter().map(|admitted| admitted.write.id));
@@ -70,7 +70,7 @@ impl CopyReader {
         tail.end.write = store.get_position();
         // An older value's batches may be ones that a later epoch has discarded.
         let newest_seal =
-            snapshot.values.last().and_then(|file| file.decrypt(data_key)).map(|newest| newest.value.archive.sealed);
+            snapshot.values.last().and_then(|file| file.decrypt(keyring)).map(|newest| newest.value.archive.sealed);
         let has_newest_seal = value.zip(newest_seal).is_none_or(|(value, seal)| {
             let mut candidates = batches.filter(|batch| batch.position == seal.batch);
             value.archive.sealed.write >= seal.write
@@ -99,12 +99,12 @@ impl CopyReader {
 fn select_base(
     snapshot: &CopySnapshot,
     stripes: &StripeFiles,
-    data_key: &DataKey,
+    keyring: &Keyring,
 ) -> Option<(LocalManifest, Option<LocalValue>)> {
-    let read_manifest = |root| LocalManifest::read(data_key, root, |hash| stripes.read_verified_stripe(hash));
+    let read_manifest = |root| LocalManifest::read(keyring, root, |hash| stripes.read_verified_stripe(hash));
     let newest = snapshot.values.last();
     let mut fallback = None;
-    for local in snapshot.values.iter().rev().filter_map(|file| file.decrypt(data_key)) {
+    for local in snapshot.values.iter().rev().filter_map(|file| file.decrypt(keyring)) {
         // A value of another branch is not an earlier state of this one.
         if fallback.is_some() && newest.is_some_and(|newest| !newest.summary.has_same_branch(&local.summary)) {
             break;

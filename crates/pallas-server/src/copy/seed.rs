@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::path::Path;
 
-use pallas_codec::cipher::DataKey;
+use pallas_codec::keyring::Keyring;
 
 use super::batch_log::read_without_changes;
 use super::list_stripes;
@@ -14,16 +14,16 @@ use crate::seed_reads::{STATE_TIMEOUT, read_with_timeout};
 
 /// Returns the values of `directory` that an election may adopt. The partial states of a transfer are only salvaged, which
 /// saves a round of the forced recovery.
-pub(super) fn read_seed_bases(directory: &Path, data_key: &DataKey) -> Vec<ValueFile> {
-    let data_key = data_key.clone();
-    read_with_timeout(directory, STATE_TIMEOUT, move |directory| read_bases(directory, &data_key)).unwrap_or_default()
+pub(super) fn read_seed_bases(directory: &Path, keyring: &Keyring) -> Vec<ValueFile> {
+    let keyring = keyring.clone();
+    read_with_timeout(directory, STATE_TIMEOUT, move |directory| read_bases(directory, &keyring)).unwrap_or_default()
 }
 
-fn read_bases(directory: &Path, data_key: &DataKey) -> Vec<ValueFile> {
+fn read_bases(directory: &Path, keyring: &Keyring) -> Vec<ValueFile> {
     let mut values = ValueDirectory::read(directory);
     match values.require_readable().and_then(|()| list_stripes(directory)) {
         Ok(mut present_stripes) if is_transferred_backup(directory) => {
-            exclude_truncated_stripes(directory, &values.values, data_key, &mut present_stripes);
+            exclude_truncated_stripes(directory, &values.values, keyring, &mut present_stripes);
             values.ignore_partial_states(None, &present_stripes);
         }
         Ok(_) => {}

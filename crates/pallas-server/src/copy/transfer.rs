@@ -7,8 +7,8 @@
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
-use pallas_codec::cipher::DataKey;
 use pallas_codec::hash::Hash;
+use pallas_codec::keyring::Keyring;
 use pallas_codec::versioned::Format;
 use pallas_net::DataDirectory;
 use pallas_net::files::{self, FileError};
@@ -95,14 +95,14 @@ pub(super) fn is_transferred_backup(directory: &Path) -> bool {
 pub(super) fn exclude_truncated_stripes(
     directory: &Path,
     values: &[ValueFile],
-    data_key: &DataKey,
+    keyring: &Keyring,
     present_stripes: &mut BTreeSet<Hash>,
 ) {
     let files = StripeFiles::open_seed(directory);
     for file in values.iter().rev() {
-        let local = file.decrypt(data_key).filter(|_| file.has_all_stripes(present_stripes));
+        let local = file.decrypt(keyring).filter(|_| file.has_all_stripes(present_stripes));
         let Some(root) = local.as_ref().and_then(|local| local.value.archive.manifest.as_ref()) else { continue };
-        for content in LocalManifest::list_contents(data_key, root, |hash| files.read_verified_stripe(hash)) {
+        for content in LocalManifest::list_contents(keyring, root, |hash| files.read_verified_stripe(hash)) {
             if files.read_metadata(content.hash).is_ok_and(|metadata| metadata.len() < content.size.into()) {
                 present_stripes.remove(&content.hash);
             }

@@ -6,9 +6,9 @@ use std::path::Path;
 
 use bytes::Bytes;
 use itertools::Itertools;
-use pallas_codec::cipher::DataKey;
 use pallas_codec::entry::WritePosition;
 use pallas_codec::hash::Hash;
+use pallas_codec::keyring::Keyring;
 use pallas_codec::versioned::{Corruption, DecodeError, Format};
 use pallas_server_core::LocalTail;
 use pallas_server_core::local_copy::{LocalValue, ValueSummary};
@@ -33,8 +33,8 @@ pub(super) struct ValueFile {
 }
 
 impl ValueFile {
-    pub fn encrypt(data_key: &DataKey, local: &LocalValue) -> Self {
-        let encrypted_value = data_key.encrypt(ENCRYPTION_DOMAIN, &FORMAT.encode(&local.value)).into();
+    pub fn encrypt(keyring: &Keyring, local: &LocalValue) -> Self {
+        let encrypted_value = keyring.encrypt(ENCRYPTION_DOMAIN, &FORMAT.encode(&local.value)).into();
         Self { summary: local.summary.clone(), encrypted_value, batches: BTreeSet::new() }
     }
 
@@ -53,24 +53,24 @@ impl ValueFile {
         !self.is_quarantine() && self.summary.genesis != genesis
     }
 
-    pub fn decrypt(&self, data_key: &DataKey) -> Option<LocalValue> {
-        let encoded = data_key.decrypt(ENCRYPTION_DOMAIN, &self.encrypted_value).ok()?;
+    pub fn decrypt(&self, keyring: &Keyring) -> Option<LocalValue> {
+        let encoded = keyring.decrypt(ENCRYPTION_DOMAIN, &self.encrypted_value).ok()?;
         Some(LocalValue { summary: self.summary.clone(), value: FORMAT.decode(&encoded).ok()? })
     }
 
     /// Adds the intact ones of `rows`, and extends the summary to the end of their hash chain. Returns whether a batch
-    /// after that end is damaged or missing. Without `data_key`, only `mark` shows where a chain of another branch ends.
+    /// after that end is damaged or missing. Without `keyring`, only `mark` shows where a chain of another branch ends.
     pub fn attach_batches(
         &mut self,
         rows: &BTreeSet<LogRow>,
-        data_key: Option<&DataKey>,
+        keyring: Option<&Keyring>,
         mark: Option<HighWaterMark>,
     ) -> bool {
-        let (mut intact, damaged): (Vec<_>, Vec<_>) = rows.iter().partition(|row| row.is_intact(data_key));
+        let (mut intact, damaged): (Vec<_>, Vec<_>) = rows.iter().partition(|row| row.is_intact(keyring));
         let had_batches = !self.batches.is_empty();
         self.batches.extend(intact.iter().map(|row| row.batch.clone()));
         intact.retain(|row| mark.is_none_or(|mark| !row.is_source_of_salvage(mark)));
-        let tail = data_key.and_then(|data_key| self.read_tail(data_key));
+        let tail = keyring.and_then(|keyring| self.read_tail(keyring));
         let summary = &mut self.summary;
         let last_write = summary.last_write.unwrap_or(summary.sealed_position);
         if let Some(LocalTail { end, .. }) = &tail {
@@ -86,9 +86,9 @@ impl ValueFile {
         tail.is_some_and(|tail| tail.is_truncated) || damaged.iter().any(|row| row.batch.position > summary.last_batch)
     }
 
-    pub fn read_tail(&self, data_key: &DataKey) -> Option<LocalTail> {
+    pub fn read_tail(&self, keyring: &Keyring) -> Option<LocalTail> {
         let ciphertexts = self.batches.iter().map(|batch| batch.ciphertext.clone());
-        Some(LocalTail::read(data_key, &self.decrypt(data_key)?.value, ciphertexts))
+        Some(LocalTail::read(keyring, &self.decrypt(keyring)?.value, ciphertexts))
     }
 
     pub fn get_name(&self) -> ValueName {

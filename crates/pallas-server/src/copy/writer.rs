@@ -6,9 +6,9 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, mpsc};
 
 use bytes::Bytes;
-use pallas_codec::cipher::DataKey;
 use pallas_codec::entry::WritePosition;
 use pallas_codec::hash::Hash;
+use pallas_codec::keyring::Keyring;
 use pallas_net::files::FileError;
 use pallas_server_core::local_copy::{LocalValue, ValueSummary};
 use pallas_server_core::{EncryptedBatch, Event, LocalTail};
@@ -51,7 +51,7 @@ pub(crate) struct CopyWriter {
     tasks: mpsc::Sender<Task>,
     pub data_directory: PathBuf,
     pub seed_directory: Option<PathBuf>,
-    pub data_key: DataKey,
+    pub keyring: Keyring,
     unsalvaged_state_count: Arc<AtomicUsize>,
     /// Whether the seed directory may have a state of another branch that the register does not record yet.
     pub has_unrecorded_seed: Arc<AtomicBool>,
@@ -61,12 +61,12 @@ impl CopyWriter {
     pub fn start(
         data_directory: &Path,
         seed_directory: Option<PathBuf>,
-        data_key: &DataKey,
+        keyring: &Keyring,
         on_event: impl Fn(Event) + Send + 'static,
     ) -> std::io::Result<Self> {
         let (tasks, receiver) = mpsc::channel();
         let mut copy =
-            LocalCopy::open(data_directory, seed_directory.clone(), data_key.clone()).map_err(std::io::Error::other)?;
+            LocalCopy::open(data_directory, seed_directory.clone(), keyring.clone()).map_err(std::io::Error::other)?;
         std::thread::Builder::new().name("batch-log".into()).spawn(move || {
             while let Ok(first_task) = receiver.recv() {
                 let tasks = std::iter::once(first_task).chain(receiver.try_iter()).collect();
@@ -78,7 +78,7 @@ impl CopyWriter {
             data_directory: data_directory.to_owned(),
             has_unrecorded_seed: Arc::new(seed_directory.is_some().into()),
             seed_directory,
-            data_key: data_key.clone(),
+            keyring: keyring.clone(),
             unsalvaged_state_count: Arc::default(),
         })
     }
@@ -90,13 +90,13 @@ impl CopyWriter {
     /// Returns a snapshot with every write that was saved before the call.
     pub fn take_snapshot(&self) -> Result<CopySnapshot, CopyError> {
         let (mut snapshot, rows) = self.call(LocalCopy::take_snapshot)?;
-        snapshot.attach_batches(rows, Some(&self.data_key));
+        snapshot.attach_batches(rows, Some(&self.keyring));
         Ok(snapshot)
     }
 
     /// Returns the values of the data directory, newest first.
     pub fn list_local_values(&self) -> Vec<LocalValue> {
-        self.list_value_files().iter().rev().filter_map(|file| file.decrypt(&self.data_key)).collect()
+        self.list_value_files().iter().rev().filter_map(|file| file.decrypt(&self.keyring)).collect()
     }
 
     pub(super) fn list_value_files(&self) -> Vec<ValueFile> {
@@ -145,7 +145,7 @@ impl CopyWriter {
     }
 
     pub fn list_earlier_states(&self) -> Vec<EarlierState> {
-        list_earlier_states(&self.call(|copy| copy.values.values.clone()), &self.data_key)
+        list_earlier_states(&self.call(|copy| copy.values.values.clone()), &self.keyring)
     }
 
     /// Makes the next stored value supersede the state with `summary`, here and in backups.
@@ -181,7 +181,7 @@ struct LocalCopy {
     directory: PathBuf,
     /// Read at each use, because its disk may be plugged in later.
     seed_directory: Option<PathBuf>,
-    data_key: DataKey,
+    keyring: Keyring,
     batch_log: BatchLog,
     values: ValueDirectory,
     mark_writer: MarkWriter,
@@ -200,7 +200,7 @@ struct LocalCopy {
 }
 
 impl LocalCopy {
-    fn open(directory: &Path, seed_directory: Option<PathBuf>, data_key: DataKey) -> Result<Self, FileError> {
+    fn open(directory: &Path, seed_directory: Option<PathBuf>, keyring: Keyring) -> Result<Self, FileError> {
         let values = ValueDirectory::read(directory);
         for path in values.list_faulty_paths() {
             tracing::warn!(path = %path.display(), "ignoring a damaged or unreadable value file");
@@ -208,7 +208,7 @@ impl LocalCopy {
         Ok(Self {
             directory: directory.to_owned(),
             seed_directory,
-            data_key,
+            keyring,
             batch_log: BatchLog::new(directory),
             mark_writer: MarkWriter::open(directory),
             epoch: get_newest_version(&values.values).epoch,
@@ -252,7 +252,7 @@ impl LocalCopy {
         while let Some(task) = tasks.next() {
             match task {
                 Task::Command(CopyCommand::AppendBatch { position, hash, ciphertext }) => {
-                    batches.push(LogRow::new(StoredBatch { position, ciphertext }, &self.data_key));
+                    batches.push(LogRow::new(StoredBatch { position, ciphertext }, &self.keyring));
                     if !matches!(tasks.peek(), Some(Task::Command(CopyCommand::AppendBatch { .. }))) {
                         let result = self.append_batches(&std::mem::take(&mut batches), position);
                         report(result.map(|()| Event::BatchDurable(hash)));
@@ -290,7 +290,7 @@ impl LocalCopy {
         let stored = self.values.values.iter().rfind(|file| file.summary.is_complete).cloned();
         let last_write = stored.and_then(|mut file| {
             file.batches.extend(rows.into_iter().map(|row| row.batch));
-            Some(file.read_tail(&self.data_key)?.end.write)
+            Some(file.read_tail(&self.keyring)?.end.write)
         });
         if last_write.unwrap_or_default() < local.summary.sealed_position {
             self.mark_writer.require_value(local.summary.version)?;
@@ -303,7 +303,7 @@ impl LocalCopy {
         let marked_epoch = self.mark_writer.load_mark().map(|mark| mark.batch_epoch);
         if let Some(start) = local.value.epoch_history.last().filter(|start| marked_epoch < Some(start.epoch)) {
             let ciphertexts = self.batch_log.load_batches()?.into_iter().map(|row| row.batch.ciphertext);
-            let end = LocalTail::read(&self.data_key, &local.value, ciphertexts).end;
+            let end = LocalTail::read(&self.keyring, &local.value, ciphertexts).end;
             if end.write >= start.restore_point {
                 self.mark_writer.record_batch(start.epoch, end.batch)?;
             }
@@ -338,7 +338,7 @@ impl LocalCopy {
         let usable = missing.into_iter().filter(|batch| self.read_batch_epoch(batch).is_some_and(|own| own <= epoch));
         // Only a salvage reads the former. In the log, they would bring erased values back into each backup.
         let (unlogged, missing): (Vec<_>, Vec<_>) = usable.partition(|batch| self.precedes_epoch(batch, first_epoch));
-        let missing = Vec::from_iter(missing.into_iter().map(|batch| LogRow::new(batch, &self.data_key)));
+        let missing = Vec::from_iter(missing.into_iter().map(|batch| LogRow::new(batch, &self.keyring)));
         self.has_only_own_batches = false;
         self.batch_log.append_batches(&missing)?;
         if let Some(last) = logged.last().max(missing.last().map(|row| &row.batch)) {
@@ -350,7 +350,7 @@ impl LocalCopy {
     }
 
     fn read_batch_epoch(&self, stored: &StoredBatch) -> Option<Epoch> {
-        Some(EncryptedBatch::decrypt(&self.data_key, stored.ciphertext.clone()).ok()?.batch.epoch)
+        Some(EncryptedBatch::decrypt(&self.keyring, stored.ciphertext.clone()).ok()?.batch.epoch)
     }
 
     fn precedes_epoch(&self, stored: &StoredBatch, epoch: Option<Epoch>) -> bool {
@@ -361,7 +361,7 @@ impl LocalCopy {
     /// tail then has no batch of an earlier epoch, and the values of other branches have theirs in their files.
     fn find_first_tail_epoch(&self) -> Option<Epoch> {
         self.values.require_readable().ok()?;
-        let value = self.values.values.last().filter(|file| file.summary.is_complete)?.decrypt(&self.data_key)?.value;
+        let value = self.values.values.last().filter(|file| file.summary.is_complete)?.decrypt(&self.keyring)?.value;
         let report = value.loss_reports.last()?;
         (report.restore_point < value.archive.sealed.write).then_some(report.epoch)
     }
@@ -385,7 +385,7 @@ impl LocalCopy {
             local.summary.inherit_salvaged_states(&previous.summary);
             salvaged_states.iter().for_each(|state| local.summary.add_salvaged_state(state));
         }
-        let file = ValueFile::encrypt(&self.data_key, &local);
+        let file = ValueFile::encrypt(&self.keyring, &local);
         self.values.create_directory()?;
         self.quarantine_unlisted_stripes(&local)?;
         if local.summary.is_complete {
@@ -423,7 +423,7 @@ impl LocalCopy {
         let states = Vec::from_iter(self.values.values.iter().filter(is_salvaged));
         let Some(report) = local.value.loss_reports.last().filter(|_| !states.is_empty()) else { return Ok(()) };
         let ciphertexts = self.batch_log.load_batches()?.into_iter().map(|row| row.batch.ciphertext);
-        let end = LocalTail::read(&self.data_key, &local.value, ciphertexts).end;
+        let end = LocalTail::read(&self.keyring, &local.value, ciphertexts).end;
         // Up to the restore point, this log may continue with batches of those states.
         if end.write <= report.restore_point || self.values.require_readable().is_err() {
             return Ok(());
@@ -445,7 +445,7 @@ impl LocalCopy {
             !current.has_same_branch(&file.summary) && file.summary.last_write.is_none() && !file.is_quarantine()
         });
         for mut file in files {
-            file.attach_batches(&self.batch_log.load_batches()?, Some(&self.data_key), None);
+            file.attach_batches(&self.batch_log.load_batches()?, Some(&self.keyring), None);
             if !file.summary.is_complete {
                 file.summary.stripes.optional = list_stripes(&self.directory)?;
             }

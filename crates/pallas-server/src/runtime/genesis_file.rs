@@ -4,7 +4,7 @@ use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
-use pallas_codec::cipher::DataKey;
+use pallas_codec::keyring::Keyring;
 use pallas_codec::versioned::Format;
 use pallas_net::files::{FileError, replace_file};
 use pallas_server_core::GenesisState;
@@ -21,12 +21,12 @@ pub(crate) fn is_first_server(directory: &Path) -> bool {
 
 pub(super) struct GenesisFile {
     path: PathBuf,
-    data_key: DataKey,
+    keyring: Keyring,
 }
 
 impl GenesisFile {
-    pub fn new(directory: &Path, data_key: DataKey) -> Self {
-        Self { path: directory.join(FILE_NAME), data_key }
+    pub fn new(directory: &Path, keyring: Keyring) -> Self {
+        Self { path: directory.join(FILE_NAME), keyring }
     }
 
     /// A damaged or unreadable file reads as absent, so the server learns the genesis value from the devices, as a spare does.
@@ -35,7 +35,7 @@ impl GenesisFile {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(GenesisState::Absent),
             result => result.unwrap_or_default(),
         };
-        let Ok(encoded) = self.data_key.decrypt(ENCRYPTION_DOMAIN, &ciphertext) else {
+        let Ok(encoded) = self.keyring.decrypt(ENCRYPTION_DOMAIN, &ciphertext) else {
             tracing::warn!(path = %self.path.display(), "ignoring a damaged genesis file");
             return Ok(GenesisState::Absent);
         };
@@ -44,18 +44,20 @@ impl GenesisFile {
 
     /// Durably stores `genesis`. `None` is the mark of `site init`.
     pub fn store(&self, genesis: Option<&Genesis>) -> Result<(), FileError> {
-        replace_file(&self.path, &self.data_key.encrypt(ENCRYPTION_DOMAIN, &FORMAT.encode(&genesis)))
+        replace_file(&self.path, &self.keyring.encrypt(ENCRYPTION_DOMAIN, &FORMAT.encode(&genesis)))
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use pallas_codec::cipher::DataKey;
+
     use super::*;
 
     #[test]
     fn only_an_intact_mark_allows_a_new_history() {
         let directory = tempfile::tempdir().unwrap();
-        let file = GenesisFile::new(directory.path(), DataKey([7; 32]));
+        let file = GenesisFile::new(directory.path(), Keyring::new(DataKey([7; 32])));
         assert_eq!(file.load().unwrap(), GenesisState::Absent);
 
         file.store(None).unwrap();

@@ -64,7 +64,7 @@ pub fn initialize_site(credential_path: &Path, data_directory: &Path) -> Result<
     let mut credential = Credential::load(credential_path, Role::Server)?;
     credential.require_unused_first_server()?;
     let directory = DataDirectory::open(data_directory, &credential, DIRECTORY_FORMAT_VERSION)?;
-    let genesis_file = GenesisFile::new(directory.path(), credential.data_key()?.clone());
+    let genesis_file = GenesisFile::new(directory.path(), credential.create_keyring()?);
     ensure!(
         !matches!(genesis_file.load()?, GenesisState::Stored(_)) && !crate::copy::has_history(directory.path())?,
         "data directory {} already holds the site's history; start the server with `pallas serve`",
@@ -95,14 +95,14 @@ pub async fn run_server(options: ServerOptions, shutdown: impl Future<Output = (
         archive: archive_config,
         ..
     } = options;
-    let data_key = credential.data_key()?;
-    let genesis_file = GenesisFile::new(directory.path(), data_key.clone());
+    let keyring = credential.create_keyring()?;
+    let genesis_file = GenesisFile::new(directory.path(), keyring.clone());
     let disk_watchdog = DiskWatchdog::new(directory.path());
     let merge_policy = archive_config.merge_policy;
     let config = ServerConfig {
         site: credential.site().clone(),
         signing_key: credential.signing_key().clone(),
-        data_key: data_key.clone(),
+        keyring,
         genesis: genesis_file.load()?,
         archive: archive_config,
         random_seed: rand::random(),

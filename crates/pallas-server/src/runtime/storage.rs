@@ -49,20 +49,19 @@ impl ServerStorage {
     }
 
     fn open(options: &ServerOptions, sender: &CompletionSender) -> Result<Self> {
-        let (data_key, seed_directory) = (options.credential.data_key()?, &options.seed_directory);
+        let (keyring, seed_directory) = (&options.credential.create_keyring()?, &options.seed_directory);
         let directory = DataDirectory::open(&options.data_directory, &options.credential, DIRECTORY_FORMAT_VERSION)?;
-        let store = Arc::new(RecordStore::open(directory.join("records"), data_key)?);
+        let store = Arc::new(RecordStore::open(directory.join("records"), keyring)?);
         if options.archive.restore_policy != RestorePolicy::Full {
             store.allow_pending_attachments();
         }
         let (copy_sender, archive_sender) = (sender.clone(), sender.clone());
-        let copy = CopyWriter::start(directory.path(), seed_directory.clone(), data_key, move |event| {
-            copy_sender.send(event)
-        })?;
+        let copy =
+            CopyWriter::start(directory.path(), seed_directory.clone(), keyring, move |event| copy_sender.send(event))?;
         let archive = ArchiveExecutor::new(
             directory.path(),
             seed_directory.as_deref(),
-            data_key.clone(),
+            keyring.clone(),
             store.clone(),
             copy.clone(),
             move |event| archive_sender.send(Event::Archive(event)),

@@ -234,7 +234,7 @@ impl<'a> SegmentBuilder<'a> {
             snapshots,
             lost_entry_count: self.view.count_lost_entries(),
         };
-        let encode = || encode_block_stripe(&self.files.data_key, dictionary, &entries, &metadata);
+        let encode = || encode_block_stripe(&self.files.keyring, dictionary, &entries, &metadata);
         let (id, stripe) = self.limiter.run_encoder(&entries, encode)?;
         let name = FileName { kind: FileKind::Block, id };
         let block = Block::create(self.files, name, &entries, &metadata, stripe.len() as u64)?;

@@ -53,7 +53,7 @@ pub(super) fn write_dictionary(files: &FileSet, encoded: &[u8], sink: StripeSink
     let write_part = |(part_index, content): (usize, Bytes)| {
         let header = PartHeader { dictionary_hash, part_index, part_count };
         let payload = StripePayload::DictionaryPart(header, content.clone());
-        let (hash, stripe) = encrypt_payload(&files.data_key, &payload, |actual| *actual == payload)?;
+        let (hash, stripe) = encrypt_payload(&files.keyring, &payload, |actual| *actual == payload)?;
         let part = DictionaryPart::create(files, hash, header, &content, stripe.len())?;
         sink(hash, stripe)?;
         Ok(part)

@@ -1,6 +1,5 @@
 //! The failures of the record store.
 
-use pallas_codec::cipher::DecryptionError;
 use pallas_codec::entry::WritePosition;
 use pallas_codec::hash::Hash;
 use pallas_codec::versioned::DecodeError;
@@ -20,8 +19,6 @@ pub enum StoreError {
     /// The read can succeed once the stripe with `hash` is ingested.
     #[error("the stripe {hash} of an attachment is not restored yet")]
     StripePending { hash: Hash },
-    #[error("a stripe cannot be read: {0}")]
-    Decryption(#[from] DecryptionError),
     #[error("a stripe cannot be read: {0}")]
     Decode(#[from] DecodeError),
     #[error("a block is empty, or its entries are not sorted by key and position")]

@@ -60,7 +60,7 @@ impl ExternalValue {
 
     /// Passes the stripe with the value of `entry` to `sink`.
     pub fn create(files: &FileSet, entry: &LogEntry, sink: StripeSink<'_>) -> Result<Self> {
-        let (stripe_hash, stripe) = encode_value_stripe(&files.data_key, entry)?;
+        let (stripe_hash, stripe) = encode_value_stripe(&files.keyring, entry)?;
         let reference = ValueReference {
             position: entry.position,
             stripe_hash,

@@ -6,8 +6,8 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 
 use itertools::Itertools;
-use pallas_codec::cipher::DataKey;
 use pallas_codec::hash::Hash;
+use pallas_codec::keyring::Keyring;
 use pallas_net::files::{create_directory_if_absent, remove_file_if_present};
 use parking_lot::Mutex;
 
@@ -19,7 +19,7 @@ use crate::disk_watchdog::{watch_durable_write, watch_operation};
 
 pub(super) struct FileSet {
     directory: PathBuf,
-    pub data_key: DataKey,
+    pub keyring: Keyring,
     pub caches: Arc<PageCaches>,
     /// The files that a view or a build still refers to.
     handles: Mutex<HashMap<PathBuf, Weak<PageFile>>>,
@@ -27,12 +27,12 @@ pub(super) struct FileSet {
 
 impl FileSet {
     /// Creates the directories, and deletes what an earlier process left unfinished.
-    pub fn open(directory: &Path, data_key: &DataKey) -> io::Result<Self> {
+    pub fn open(directory: &Path, keyring: &Keyring) -> io::Result<Self> {
         for kind in FileKind::STRIPE_KINDS.into_iter().chain([FileKind::Index, FileKind::Staged]) {
             std::fs::create_dir_all(directory.join(kind.get_directory_name()))?;
         }
-        let (directory, data_key) = (directory.to_owned(), data_key.clone());
-        let files = Self { directory, data_key, caches: Arc::default(), handles: Mutex::default() };
+        let (directory, keyring) = (directory.to_owned(), keyring.clone());
+        let files = Self { directory, keyring, caches: Arc::default(), handles: Mutex::default() };
         files.remove_unused_files(FileKind::Staged)?;
         Ok(files)
     }
@@ -42,7 +42,7 @@ impl FileSet {
         let path = self.get_path(name);
         let mut handles = self.handles.lock();
         handles.get(&path).and_then(Weak::upgrade).unwrap_or_else(|| {
-            let codec = PageCodec::new(&self.data_key, name);
+            let codec = PageCodec::new(&self.keyring, name);
             let handle = Arc::new(PageFile::new(name, path.clone(), codec, self.caches.clone()));
             handles.insert(path, Arc::downgrade(&handle));
             handle

@@ -81,7 +81,7 @@ pub(super) struct Ingester {
 impl Ingester {
     pub fn ingest_stripe(&self, files: &FileSet, stripe: &[u8], form: BlockForm) -> Result<()> {
         let (stripe_hash, stripe_size) = (Hash::compute(stripe), stripe.len() as u64);
-        let (block, metadata, form) = match decrypt_payload(&files.data_key, stripe)? {
+        let (block, metadata, form) = match decrypt_payload(&files.keyring, stripe)? {
             StripePayload::Block { block, metadata } => (block, BlockMetadata::decode(&metadata)?, form),
             StripePayload::BlockWithoutMetadata(block) => (block, BlockMetadata::default(), BlockForm::Decoded),
             StripePayload::Value(block) => return ingest_value(files, stripe_hash, &block),

@@ -49,8 +49,8 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
-use pallas_codec::cipher::DataKey;
 use pallas_codec::entry::{ProducerId, WriteId, WritePosition};
+use pallas_codec::keyring::Keyring;
 use pallas_model::execution::execute_query;
 use pallas_wire::identity::Access;
 use pallas_wire::query::{Query, QueryAnswer};
@@ -99,8 +99,8 @@ pub struct RecordStore {
 
 impl RecordStore {
     /// Opens an empty store. The files in `directory` count once [`Self::install_segments`] lists them (rule S7).
-    pub fn open(directory: impl AsRef<Path>, data_key: &DataKey) -> Result<Self> {
-        let shared = Arc::new(SharedState::new(FileSet::open(directory.as_ref(), data_key)?));
+    pub fn open(directory: impl AsRef<Path>, keyring: &Keyring) -> Result<Self> {
+        let shared = Arc::new(SharedState::new(FileSet::open(directory.as_ref(), keyring)?));
         Ok(Self {
             maintenance: Maintenance::start(shared.clone())?,
             shared,

@@ -1,6 +1,6 @@
 //! The page, the unit in which local files are compressed, encrypted and read. See docs/formats/server-store.md.
 
-use pallas_codec::cipher::DataKey;
+use pallas_codec::keyring::Keyring;
 use ring::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -19,8 +19,8 @@ pub(super) struct PageLocation {
 pub(super) struct PageCodec(LessSafeKey);
 
 impl PageCodec {
-    pub fn new(data_key: &DataKey, name: FileName) -> Self {
-        let file_key = data_key.derive_subkey(&format!("pallas page file {name}"));
+    pub fn new(keyring: &Keyring, name: FileName) -> Self {
+        let file_key = keyring.get_current_key().derive_subkey(&format!("pallas page file {name}"));
         Self(LessSafeKey::new(UnboundKey::new(&AES_256_GCM, &file_key.0).expect("AES-256 takes a 32-byte key")))
     }
 

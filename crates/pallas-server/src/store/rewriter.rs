@@ -113,7 +113,7 @@ impl<'a> SegmentRewriter<'a> {
             let stripe =
                 self.shared.stripe_source.read().as_ref().and_then(|load_stripe| load_stripe(block.file.name.id));
             if let StripePayload::Block { block: encoded, .. } | StripePayload::BlockWithoutMetadata(encoded) =
-                decrypt_payload(&self.shared.files.data_key, &stripe.ok_or_else(|| block.file.report_damage())?)?
+                decrypt_payload(&self.shared.files.keyring, &stripe.ok_or_else(|| block.file.report_damage())?)?
                 && read_dictionary_hash(&encoded)?.is_some_and(|hash| older_hashes.contains(&hash))
             {
                 outdated.push(block);

@@ -2,10 +2,10 @@
 
 use bytes::Bytes;
 use pallas_codec::block::{Dictionary, MAX_BLOCK_RAW_SIZE, encode_rows};
-use pallas_codec::cipher::DataKey;
 use pallas_codec::compression::{compress, decompress};
 use pallas_codec::entry::{LogEntry, RecordKey, WritePosition};
 use pallas_codec::hash::Hash;
+use pallas_codec::keyring::Keyring;
 use pallas_codec::versioned::{Format, migrate};
 use serde::{Deserialize, Serialize};
 
@@ -85,7 +85,7 @@ impl BlockMetadata {
 }
 
 pub(super) fn encode_block_stripe(
-    data_key: &DataKey,
+    keyring: &Keyring,
     dictionary: &Dictionary,
     entries: &[LogEntry],
     metadata: &BlockMetadata,
@@ -94,26 +94,26 @@ pub(super) fn encode_block_stripe(
     if !BlockMetadata::decode(&encoded_metadata).is_ok_and(|actual| actual == *metadata) {
         return Err(StoreError::VerificationFailed);
     }
-    encode_stripe(data_key, dictionary, entries, |block| StripePayload::Block {
+    encode_stripe(keyring, dictionary, entries, |block| StripePayload::Block {
         block,
         metadata: encoded_metadata.clone(),
     })
 }
 
-pub(super) fn encode_value_stripe(data_key: &DataKey, entry: &LogEntry) -> Result<(Hash, Bytes)> {
-    encode_stripe(data_key, &Dictionary::default(), std::slice::from_ref(entry), StripePayload::Value)
+pub(super) fn encode_value_stripe(keyring: &Keyring, entry: &LogEntry) -> Result<(Hash, Bytes)> {
+    encode_stripe(keyring, &Dictionary::default(), std::slice::from_ref(entry), StripePayload::Value)
 }
 
 /// Encodes `entries`, and checks that the result decodes to them (rule T5).
 fn encode_stripe(
-    data_key: &DataKey,
+    keyring: &Keyring,
     dictionary: &Dictionary,
     entries: &[LogEntry],
     create_payload: impl Fn(Bytes) -> StripePayload,
 ) -> Result<(Hash, Bytes)> {
     let encrypt_block = |block: Bytes| {
         let payload = create_payload(block.clone());
-        encrypt_payload(data_key, &payload, |actual| *actual == payload && holds_entries(&block, dictionary, entries))
+        encrypt_payload(keyring, &payload, |actual| *actual == payload && holds_entries(&block, dictionary, entries))
     };
     encrypt_block(dictionary.encode_block(entries).into()).or_else(|error| {
         // A defect of the columnar encoder must not stop sealing.
@@ -124,23 +124,24 @@ fn encode_stripe(
 
 /// Returns the stripe of `payload` and its hash, if the stripe decrypts to a payload that `is_expected` accepts.
 pub(super) fn encrypt_payload(
-    data_key: &DataKey,
+    keyring: &Keyring,
     payload: &StripePayload,
     is_expected: impl FnOnce(&StripePayload) -> bool,
 ) -> Result<(Hash, Bytes)> {
-    let stripe = data_key.encrypt(CIPHER_DOMAIN, &FORMAT.encode(payload));
+    let stripe = keyring.encrypt(CIPHER_DOMAIN, &FORMAT.encode(payload));
     // The hash comes first, so that it also exposes a bit that flips after the check.
     let hash = Hash::compute(&stripe);
-    verify_stripe(data_key, &stripe, is_expected)?;
+    verify_stripe(keyring, &stripe, is_expected)?;
     Ok((hash, stripe.into()))
 }
 
-pub(super) fn decrypt_payload(data_key: &DataKey, stripe: &[u8]) -> Result<StripePayload> {
-    Ok(FORMAT.decode_migrating(&data_key.decrypt(CIPHER_DOMAIN, stripe)?, &[migrate::<StripePayload, _>])?)
+pub(super) fn decrypt_payload(keyring: &Keyring, stripe: &[u8]) -> Result<StripePayload> {
+    let encoded = keyring.decrypt(CIPHER_DOMAIN, stripe).map_err(|error| FORMAT.report_keyring_error(error))?;
+    Ok(FORMAT.decode_migrating(&encoded, &[migrate::<StripePayload, _>])?)
 }
 
-fn verify_stripe(data_key: &DataKey, stripe: &[u8], is_expected: impl FnOnce(&StripePayload) -> bool) -> Result<()> {
-    decrypt_payload(data_key, stripe).ok().filter(is_expected).map(drop).ok_or(StoreError::VerificationFailed)
+fn verify_stripe(keyring: &Keyring, stripe: &[u8], is_expected: impl FnOnce(&StripePayload) -> bool) -> Result<()> {
+    decrypt_payload(keyring, stripe).ok().filter(is_expected).map(drop).ok_or(StoreError::VerificationFailed)
 }
 
 fn holds_entries(block: &[u8], dictionary: &Dictionary, expected: &[LogEntry]) -> bool {
@@ -150,7 +151,7 @@ fn holds_entries(block: &[u8], dictionary: &Dictionary, expected: &[LogEntry]) -
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::store::tests::fixture::{DATA_KEY, Fixture};
+    use crate::store::tests::fixture::{Fixture, KEYRING};
 
     #[test]
     fn verification_detects_a_bit_flip_after_compression_or_encryption() {
@@ -167,11 +168,11 @@ mod tests {
             _ => false,
         };
         let damaged_block = StripePayload::Value(flip_bit(dictionary.encode_block(&fixture.log)).into());
-        assert!(matches!(encrypt_payload(&DATA_KEY, &damaged_block, is_expected), Err(StoreError::VerificationFailed)));
+        assert!(matches!(encrypt_payload(&KEYRING, &damaged_block, is_expected), Err(StoreError::VerificationFailed)));
 
-        let (_, stripe) = encode_stripe(&DATA_KEY, &dictionary, &fixture.log, StripePayload::Value).unwrap();
-        assert!(verify_stripe(&DATA_KEY, &stripe, is_expected).is_ok());
+        let (_, stripe) = encode_stripe(&KEYRING, &dictionary, &fixture.log, StripePayload::Value).unwrap();
+        assert!(verify_stripe(&KEYRING, &stripe, is_expected).is_ok());
         let damaged_stripe = flip_bit(stripe.into());
-        assert!(matches!(verify_stripe(&DATA_KEY, &damaged_stripe, is_expected), Err(StoreError::VerificationFailed)));
+        assert!(matches!(verify_stripe(&KEYRING, &damaged_stripe, is_expected), Err(StoreError::VerificationFailed)));
     }
 }

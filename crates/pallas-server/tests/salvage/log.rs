@@ -7,6 +7,7 @@ use bytes::Bytes;
 use pallas_codec::cipher::DataKey;
 use pallas_codec::entry::{LogEntry, RecordKey, WritePosition};
 use pallas_codec::hash::Hash;
+use pallas_codec::keyring::Keyring;
 use pallas_server::store::{RecordStore, SegmentListing};
 use pallas_server_core::archive::{SalvagedWrite, read_writes};
 use pallas_wire::query::{ChangeFilter, Conflict, MAX_PAGE_ITEMS, Query, QueryResult, Record};
@@ -35,7 +36,7 @@ pub fn get_next_position(position: WritePosition) -> WritePosition {
 impl Log {
     pub fn new(seed: u64) -> Self {
         let directory = TempDir::new().unwrap();
-        let store = RecordStore::open(&directory, &DataKey([7; 32])).unwrap();
+        let store = RecordStore::open(&directory, &Keyring::new(DataKey([7; 32]))).unwrap();
         let (listings, stripes) = Default::default();
         Self { store, max_block_bytes: u64::MAX, listings, stripes, rng: ChaCha8Rng::seed_from_u64(seed), directory }
     }

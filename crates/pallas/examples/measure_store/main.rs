@@ -16,6 +16,7 @@ use clap::{Parser, Subcommand};
 use pallas_codec::cipher::DataKey;
 use pallas_codec::entry::{RecordKey, WritePosition};
 use pallas_codec::hash::Hash;
+use pallas_codec::keyring::Keyring;
 use pallas_server::store::{RecordStore, SegmentListing};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
@@ -56,7 +57,7 @@ fn main() -> Result<()> {
     if matches!(command, Command::Rebuild) {
         std::fs::remove_dir_all(&store_path)?;
     }
-    let store = RecordStore::open(store_path, &DataKey([1; 32]))?;
+    let store = RecordStore::open(store_path, &Keyring::new(DataKey([1; 32])))?;
     if let Command::Load(options) = &command {
         let summary = load::load_history(&store, &stripes_path, options)?;
         return Ok(std::fs::write(summary_path, postcard::to_stdvec(&summary)?)?);

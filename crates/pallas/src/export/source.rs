@@ -31,14 +31,14 @@ impl Source {
 
     pub fn open_directory(directory: &Path, credential_path: &Path) -> Result<Self> {
         let (credential, _lock) = (Credential::load(credential_path, Role::Server)?, lock_for_reading(directory)?);
-        let snapshot = CopySnapshot::read_directory(directory, Some(credential.data_key()?))?;
+        let snapshot = CopySnapshot::read_directory(directory, Some(&credential.create_keyring()?))?;
         if snapshot.is_partial_transfer {
             eprintln!("{PARTIAL_TRANSFER_WARNING}");
         }
         if snapshot.count_earlier_states() > 0 {
             eprintln!("{EARLIER_STATES_WARNING}");
         }
-        let reader = CopyReader::open(&snapshot, directory, credential.data_key()?, &std::env::temp_dir())?;
+        let reader = CopyReader::open(&snapshot, directory, &credential.create_keyring()?, &std::env::temp_dir())?;
         Ok(Self::Directory { reader: Box::new(reader), _lock })
     }
 

@@ -133,7 +133,7 @@ fn kept_fragments_are_decoded_without_any_holder() {
     let stripe = site.manifest().get_stripe(site.manifest().segments[0].stripes[0]).unwrap();
     let content = files.stripes.remove(&stripe.hash()).unwrap();
     let indexes = Vec::from_iter(0..stripe.data_count);
-    let coder = crate::archive::coding::StripeCoder::new(&DATA_KEY, stripe.hash(), stripe.data_count);
+    let coder = crate::archive::coding::StripeCoder::new(&KEYRING, stripe.hash(), stripe.data_count);
     let ids = indexes.iter().map(|&index| stripe.get_fragment_id(index));
     files.fragments.extend(ids.zip(coder.encode_fragments(&content, &indexes).unwrap()));
 

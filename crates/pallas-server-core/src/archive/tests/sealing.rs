@@ -246,7 +246,7 @@ fn an_imported_segment_is_built_again_if_a_merge_unlists_a_stripe_that_it_reuses
             Work::BuildSegment { positions, .. } if positions.start().0 > 1 => {
                 Ok(WorkOutput::Built { stripes: vec![reused], attachment_count: 0, raw_bytes: 1 })
             }
-            work => run_work(&mut site.live, &DATA_KEY, work),
+            work => run_work(&mut site.live, &KEYRING, work),
         };
         if matches!(result, Ok(WorkOutput::Built { raw_bytes: 1, .. })) {
             site.run_until(|site| site.get_status().jobs.iter().any(|job| job.kind == JobKind::Manifest));
@@ -265,7 +265,7 @@ fn an_imported_segment_is_not_built_while_the_local_files_are_updated() {
     let started = start_segment_import(&mut site);
     assert!(!started.is_empty() && !started.iter().any(|(_, work)| matches!(work, Work::BuildSegment { .. })));
     for (job, work) in started {
-        let result = run_work(&mut site.live, &DATA_KEY, work);
+        let result = run_work(&mut site.live, &KEYRING, work);
         site.archive.on_event(site.now, &mut site.presence, &mut site.link, ArchiveEvent::Finished { job, result });
     }
     site.run_until(Site::is_sealed);

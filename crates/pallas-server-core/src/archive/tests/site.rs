@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use pallas_codec::cipher::DataKey;
 use pallas_codec::entry::WritePosition;
+use pallas_codec::keyring::Keyring;
 use pallas_device_core::holder;
 use pallas_device_core::memory_storage::MemoryStorage;
 use pallas_device_core::storage::{Storage, Table};
@@ -30,7 +31,7 @@ pub const ENTRY_BYTES: usize = 4096;
 pub const ENTRIES_PER_STRIPE: usize = 50;
 pub const LINK_BYTES_PER_SECOND: f64 = 6_250_000.0;
 const ONE_WAY_DELAY: Duration = Duration::from_millis(10);
-pub const DATA_KEY: DataKey = DataKey([5; 32]);
+pub const KEYRING: Keyring = Keyring::new(DataKey([5; 32]));
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Behavior {
@@ -426,8 +427,8 @@ impl Site {
                 self.scratch = create_workspace(MemoryFiles::default());
                 Ok(WorkOutput::Done)
             }
-            (Workspace::Live, work) => run_work(&mut self.live, &DATA_KEY, work),
-            (_, work) => run_work(&mut self.scratch, &DATA_KEY, work),
+            (Workspace::Live, work) => run_work(&mut self.live, &KEYRING, work),
+            (_, work) => run_work(&mut self.scratch, &KEYRING, work),
         }
     }
 

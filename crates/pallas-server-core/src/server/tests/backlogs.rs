@@ -13,7 +13,7 @@ use rand::SeedableRng;
 use rand::distr::{Alphanumeric, SampleString};
 
 use super::cluster::{Cluster, create_fleet_key, create_site};
-use super::server_node::DATA_KEY;
+use super::server_node::KEYRING;
 use crate::EncryptedBatch;
 use crate::ServerState::Serving;
 use crate::tail::Batch;
@@ -35,7 +35,7 @@ fn send_turn(cluster: &mut Cluster, device: usize, writes: &[Write]) {
 
 fn list_batches(cluster: &Cluster) -> Vec<Batch> {
     let ciphertexts = cluster.servers[0].disk.batches.iter().cloned();
-    ciphertexts.map(|ciphertext| EncryptedBatch::decrypt(&DATA_KEY, ciphertext).unwrap().batch).collect()
+    ciphertexts.map(|ciphertext| EncryptedBatch::decrypt(&KEYRING, ciphertext).unwrap().batch).collect()
 }
 
 fn list_ids(writes: &[Write]) -> Vec<WriteId> {

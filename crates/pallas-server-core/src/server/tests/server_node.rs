@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use pallas_codec::cipher::DataKey;
 use pallas_codec::entry::{LogEntry, WritePosition};
+use pallas_codec::keyring::Keyring;
 use pallas_codec::signing::SigningKey;
 use pallas_model::execution::answer_from_log;
 use pallas_wire::identity::{Peer, Role};
@@ -18,7 +19,7 @@ use crate::archive::worker::run_work;
 use crate::archive::{ArchiveConfig, ArchiveEffect, ArchiveEvent, Work, WorkOutput, Workspace};
 use crate::{Effect, Event, GenesisState, Server, ServerConfig, StopReason, run_store_effect};
 
-pub const DATA_KEY: DataKey = DataKey([7; 32]);
+pub const KEYRING: Keyring = Keyring::new(DataKey([7; 32]));
 const ENTRIES_PER_STRIPE: usize = 4;
 
 #[derive(Clone, Default)]
@@ -59,7 +60,7 @@ impl ServerNode {
         let config = ServerConfig {
             site: create_site(),
             signing_key,
-            data_key: DATA_KEY,
+            keyring: KEYRING,
             genesis: disk.genesis.clone(),
             archive: ArchiveConfig { max_voter_count, max_ensemble_size: 8, ..ArchiveConfig::default() },
             random_seed: [index; 32],
@@ -112,13 +113,13 @@ impl ServerNode {
                     self.salvage_workspace = create_workspace();
                     Ok(WorkOutput::Done)
                 } else {
-                    run_work(&mut self.salvage_workspace, &DATA_KEY, work)
+                    run_work(&mut self.salvage_workspace, &KEYRING, work)
                 };
                 Some(Event::Archive(ArchiveEvent::Finished { job, result }))
             }
             Effect::Archive(ArchiveEffect::Run { job, work, .. }) => Some(Event::Archive(ArchiveEvent::Finished {
                 job,
-                result: run_work(&mut self.workspace, &DATA_KEY, work),
+                result: run_work(&mut self.workspace, &KEYRING, work),
             })),
             Effect::Close(connection) => {
                 self.closed_connections.push(connection);

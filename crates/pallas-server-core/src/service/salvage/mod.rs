@@ -85,7 +85,7 @@ impl Salvage {
 
     /// The server's disk or seed directory may have batches whose holders never return.
     pub fn use_local_batches(&mut self, context: &Context, ciphertexts: Vec<Bytes>) {
-        let (batches, _) = decrypt_batches(&context.config.data_key, ciphertexts);
+        let (batches, _) = decrypt_batches(&context.config.keyring, ciphertexts);
         self.sources.values_mut().for_each(|source| insert_local_batches(&mut source.readers, &batches));
     }
 

@@ -191,6 +191,7 @@ fn append_contiguous_batch(log: &mut LogBuilder, batch: EncryptedBatch, writes: 
 mod tests {
     use pallas_codec::cipher::DataKey;
     use pallas_codec::entry::WriteId;
+    use pallas_codec::keyring::Keyring;
     use pallas_wire::write::Write;
 
     use super::*;
@@ -207,7 +208,8 @@ mod tests {
             let chunk = Some(Chunk { offset: offsets[index], data, is_last: index == 2 });
             let (epoch, previous_hash, writes, saved_position) = Default::default();
             let position = BatchPosition(2 + index as u64);
-            Batch { epoch, position, previous_hash, chunk, writes, saved_position }.encrypt(&DataKey([1; 32]))
+            Batch { epoch, position, previous_hash, chunk, writes, saved_position }
+                .encrypt(&Keyring::new(DataKey([1; 32])))
         };
         for order in [[0, 1, 2], [0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]] {
             let (mut batches, mut writes) = (BatchSequence::new(BatchPosition(1), Some(WritePosition(0))), Vec::new());

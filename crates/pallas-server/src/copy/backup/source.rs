@@ -59,14 +59,14 @@ impl BackupSource {
 
     /// A standby has ingested the stripes of `snapshot`, but has installed none.
     fn compute_sealed_digest(&self, snapshot: &CopySnapshot) -> Option<Hash> {
-        let CopyWriter { data_directory, data_key, .. } = &self.copy;
-        let local = snapshot.find_newest_complete_value(data_directory).ok()?.decrypt(data_key)?;
+        let CopyWriter { data_directory, keyring, .. } = &self.copy;
+        let local = snapshot.find_newest_complete_value(data_directory).ok()?.decrypt(keyring)?;
         let Some(root) = &local.value.archive.manifest else { return compute_erasure_digest(Vec::new()) };
         let mut cached = self.sealed_digest.lock();
         if cached.is_none_or(|(cached_root, _)| cached_root != root.hash()) {
             let stripes = StripeFiles::open_seed(data_directory);
             let manifest =
-                LocalManifest::read_with(data_key, root.hash(), |hash| stripes.read_verified_stripe(hash), |_| true);
+                LocalManifest::read_with(keyring, root.hash(), |hash| stripes.read_verified_stripe(hash), |_| true);
             let segments = manifest.filter(|manifest| manifest.unreadable_stripes.is_empty())?.segments;
             *cached = Some((root.hash(), compute_erasure_digest(self.store.list_sealed_erasures(&segments).ok()?)?));
         }

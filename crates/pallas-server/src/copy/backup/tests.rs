@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use pallas_codec::cipher::DataKey;
 use pallas_codec::entry::WritePosition;
 use pallas_codec::hash::Hash;
+use pallas_codec::keyring::Keyring;
 use pallas_net::files::list_directory;
 use pallas_wire::ids::{BatchPosition, Epoch};
 use pallas_wire::register::Version;
@@ -302,7 +303,7 @@ fn an_unreadable_value_of_another_branch_keeps_its_file_and_stripes() {
     fixture.seal_stripes([2]);
     assert!(fixture.update_backup().unwrap_err().to_string().contains("cannot read"));
     assert!(verify_backup(&fixture.backup).unwrap_err().to_string().contains("cannot read"));
-    let server = CopyWriter::start(&fixture.backup, None, &DataKey([1; 32]), drop).unwrap();
+    let server = CopyWriter::start(&fixture.backup, None, &Keyring::new(DataKey([1; 32])), drop).unwrap();
     assert_eq!(server.list_retained_stripes().unwrap().len(), 2);
     assert!(path.is_symlink());
 

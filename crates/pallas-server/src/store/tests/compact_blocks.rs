@@ -8,7 +8,7 @@ use pallas_wire::collection::INDEX_COLLECTION;
 use pallas_wire::index::IndexCondition;
 
 use super::dictionaries::create_large_segment;
-use super::fixture::{DATA_KEY, Fixture};
+use super::fixture::{Fixture, KEYRING};
 use super::writes::create_change;
 use crate::store::Priority;
 use crate::store::files::FileSet;
@@ -57,7 +57,7 @@ fn answers_are_the_same_before_and_after_compact_blocks_are_decoded() {
 fn prefetches_the_candidates_of_blocks_that_arrived_before_the_definition() {
     let fixture = create_indexed_fixture();
     let directory = tempfile::tempdir().unwrap();
-    let files = FileSet::open(directory.path(), &DATA_KEY).unwrap();
+    let files = FileSet::open(directory.path(), &KEYRING).unwrap();
     let (ingester, mut prefetcher) = (Ingester::default(), IndexPrefetcher::default());
     for hash in fixture.listings.iter().flat_map(|listing| &listing.stripes) {
         ingester.ingest_stripe(&files, &fixture.stripes.lock()[hash], BlockForm::Compact).unwrap();

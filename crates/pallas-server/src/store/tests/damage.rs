@@ -8,7 +8,7 @@ use pallas_wire::query::{ChangeFilter, Query};
 use rand::Rng;
 use rand::seq::{IndexedMutRandom, IndexedRandom};
 
-use super::fixture::{DATA_KEY, Fixture};
+use super::fixture::{Fixture, KEYRING};
 use super::writes::create_change;
 use crate::store::SegmentListing;
 use crate::store::stripe::encode_block_stripe;
@@ -90,8 +90,7 @@ fn inconsistent_entries_in_a_stripe_cause_errors_and_no_panic() {
             }
         }
         entries.sort_by_key(|entry| (entry.key.clone(), entry.position));
-        let (hash, stripe) =
-            encode_block_stripe(&DATA_KEY, &Default::default(), &entries, &Default::default()).unwrap();
+        let (hash, stripe) = encode_block_stripe(&KEYRING, &Default::default(), &entries, &Default::default()).unwrap();
         let listing =
             SegmentListing { last_position: WritePosition(log.len() as u64), stripes: vec![hash], has_gaps: false };
         let fixture = Fixture::new(0);

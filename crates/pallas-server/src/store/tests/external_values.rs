@@ -13,7 +13,7 @@ use rand::Rng;
 use rand::distr::{Alphanumeric, SampleString};
 
 use super::erasure::{erase_keys, survey_erasures};
-use super::fixture::{DATA_KEY, Fixture};
+use super::fixture::{Fixture, KEYRING};
 use super::writes::{create_change, create_key};
 use crate::store::{BuiltSegment, StoreError};
 
@@ -180,7 +180,7 @@ fn a_segment_of_version_1_opens_and_a_merge_rewrites_its_standalone_chunk() {
     let stripes = [entries, vec![chunk]].map(|entries| {
         const BLOCK_VARIANT: u8 = 0;
         let plaintext = Format::new("segment stripe", 1).encode(&(BLOCK_VARIANT, encode_rows(&entries)));
-        let stripe = DATA_KEY.encrypt("pallas segment stripe", &plaintext);
+        let stripe = KEYRING.encrypt("pallas segment stripe", &plaintext);
         let hash = Hash::compute(&stripe);
         fixture.stripes.lock().insert(hash, stripe.into());
         hash

@@ -11,6 +11,7 @@ use itertools::Itertools;
 use pallas_codec::cipher::DataKey;
 use pallas_codec::entry::{LogEntry, ProducerId, RecordKey, WriteId, WritePosition};
 use pallas_codec::hash::Hash;
+use pallas_codec::keyring::Keyring;
 use pallas_model::record::{Evaluator, KeyState, LogReader};
 use pallas_wire::index::IndexCondition;
 use pallas_wire::query::{Query, QueryError, QueryResult};
@@ -23,7 +24,7 @@ use tempfile::TempDir;
 use super::writes::generate_change;
 use crate::store::{BuiltSegment, PositionRange, RecordStore, SegmentListing, StripeSink, get_next_position};
 
-pub const DATA_KEY: DataKey = DataKey([7; 32]);
+pub const KEYRING: Keyring = Keyring::new(DataKey([7; 32]));
 
 pub struct Fixture {
     pub store: Arc<RecordStore>,
@@ -65,7 +66,7 @@ impl Fixture {
     pub fn new(seed: u64) -> Self {
         let directory = TempDir::new().unwrap();
         Self {
-            store: RecordStore::open(&directory, &DATA_KEY).unwrap().into(),
+            store: RecordStore::open(&directory, &KEYRING).unwrap().into(),
             directory,
             stripes: Arc::default(),
             listings: Vec::new(),
@@ -189,7 +190,7 @@ impl Fixture {
 
     /// Opens the same directory again, without installing any segment.
     pub fn reopen_store(&mut self) {
-        self.store = RecordStore::open(&self.directory, &DATA_KEY).unwrap().into();
+        self.store = RecordStore::open(&self.directory, &KEYRING).unwrap().into();
     }
 
     /// Lets the store repair its files.

@@ -2,6 +2,8 @@
 
 use pallas_codec::cipher::DataKey;
 use pallas_codec::entry::Operation;
+use pallas_codec::keyring::Keyring;
+use pallas_codec::versioned::{Corruption, DecodeError};
 use pallas_wire::collection::INDEX_COLLECTION;
 use pallas_wire::query::{Query, QueryResult};
 
@@ -77,7 +79,7 @@ fn reports_damage_that_it_cannot_repair() {
 }
 
 #[test]
-fn reveals_nothing_without_the_data_key() {
+fn reveals_nothing_without_the_keyring() {
     let mut fixture = create_sealed_fixture(0);
     let definition = r#"{"collection":"clinic","field":"name"}"#;
     fixture.apply_write([create_change(INDEX_COLLECTION, "secret-index", Operation::Put, definition)]);
@@ -89,9 +91,12 @@ fn reveals_nothing_without_the_data_key() {
         let content = std::fs::read(&path).unwrap();
         assert!(!content.windows(6).any(|text| text == b"secret" || text == b"clinic"), "{path:?} has plaintext");
     }
-    let other_store = RecordStore::open(&fixture.directory, &DataKey([8; 32])).unwrap();
+    let other_store = RecordStore::open(&fixture.directory, &Keyring::new(DataKey([8; 32]))).unwrap();
     assert!(!other_store.has_stripe(hash));
-    assert!(matches!(other_store.ingest_stripe(&fixture.stripes.lock()[&hash]), Err(StoreError::Decryption(_))));
+    assert!(matches!(
+        other_store.ingest_stripe(&fixture.stripes.lock()[&hash]),
+        Err(StoreError::Decode(DecodeError::Corrupt { reason: Corruption::Decryption(_), .. }))
+    ));
 }
 
 #[test]

@@ -16,7 +16,7 @@ use super::ServerDisk;
 use super::disk::StoredBatch;
 use crate::action::ServerTask;
 use crate::environment::Situation;
-use crate::settings::DATA_KEY;
+use crate::settings::KEYRING;
 use crate::violation::Check;
 use crate::world::World;
 
@@ -36,14 +36,14 @@ impl SiteBackup {
     }
 
     fn read_tail(&self) -> LocalTail {
-        LocalTail::read(&DATA_KEY, &self.value.value, self.batches.iter().map(|batch| batch.ciphertext.clone()))
+        LocalTail::read(&KEYRING, &self.value.value, self.batches.iter().map(|batch| batch.ciphertext.clone()))
     }
 
     /// Returns the writes of an offline export, or `None` if it fails.
     fn export_writes(&self) -> Option<Vec<WriteId>> {
         let mut workspace = MemoryWorkspace::<LogEntry>::new(Default::default(), 1);
         if let Some(root) = &self.value.value.archive.manifest {
-            let manifest = LocalManifest::read(&DATA_KEY, root.hash(), |hash| self.stripes.get(&hash).cloned())?;
+            let manifest = LocalManifest::read(&KEYRING, root.hash(), |hash| self.stripes.get(&hash).cloned())?;
             for hash in manifest.segments.iter().flat_map(|segment| &segment.stripes) {
                 workspace.ingest_stripe(*hash, &self.stripes[hash]).ok()?;
             }

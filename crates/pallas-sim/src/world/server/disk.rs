@@ -20,7 +20,7 @@ use rand::Rng;
 use crate::action::ServerTask;
 use crate::checks::History;
 use crate::environment::{Environment, Situation};
-use crate::settings::DATA_KEY;
+use crate::settings::KEYRING;
 use crate::trace::Abbreviated;
 use crate::violation::Check;
 use crate::world::World;
@@ -148,20 +148,20 @@ impl Workers {
                     Work::InstallSegments(_) => self.salvage.log.clear(),
                     _ => {}
                 }
-                run_work(&mut self.salvage, &DATA_KEY, work)
+                run_work(&mut self.salvage, &KEYRING, work)
             }
             Work::DiscardScratch => {
                 self.scratch = MemoryWorkspace::new(MemoryFiles::default(), 1);
                 Ok(WorkOutput::Done)
             }
-            work if workspace == Workspace::Scratch => run_work(&mut self.scratch, &DATA_KEY, work),
+            work if workspace == Workspace::Scratch => run_work(&mut self.scratch, &KEYRING, work),
             work => {
                 let saved_length = self.live.log.len();
                 let is_import =
                     matches!(&work, Work::BuildSegment { positions, .. } if positions.start().0 > saved_length as u64);
                 self.live.log.extend(self.staged_entries.iter().filter(|_| is_import).cloned());
                 std::mem::swap(files, &mut self.live.files);
-                let result = run_work(&mut self.live, &DATA_KEY, work);
+                let result = run_work(&mut self.live, &KEYRING, work);
                 std::mem::swap(files, &mut self.live.files);
                 self.live.log.truncate(if is_import { saved_length } else { usize::MAX });
                 result

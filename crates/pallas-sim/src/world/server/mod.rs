@@ -22,7 +22,7 @@ use crate::checks::{SpaceMonitor, StallMonitor};
 use crate::environment::{Counter, Environment};
 use crate::fault::Fault;
 use crate::phase::Phase;
-use crate::settings::{DATA_KEY, choose_value};
+use crate::settings::{KEYRING, choose_value};
 use crate::violation::Check;
 
 /// A phase's fault strikes after fewer effects than this, which covers one message to each member.
@@ -86,7 +86,7 @@ impl World {
         let config = ServerConfig {
             site: self.site.clone(),
             signing_key: node.credential.signing_key.clone(),
-            data_key: DATA_KEY,
+            keyring: KEYRING,
             genesis: node.disk.genesis.clone(),
             archive: environment.settings.archive.clone(),
             random_seed: environment.rng.random(),
@@ -209,7 +209,7 @@ impl World {
             process.stall_monitor.observe_effect(&effect);
             process.space_monitor.observe_effect(&effect);
             if let Effect::AppendBatch { ciphertext, .. } = &effect {
-                let batch = EncryptedBatch::decrypt(&DATA_KEY, ciphertext.clone()).expect("a new batch decodes");
+                let batch = EncryptedBatch::decrypt(&KEYRING, ciphertext.clone()).expect("a new batch decodes");
                 process.stall_monitor.observe_batch(&batch);
                 process.space_monitor.observe_batch(&batch);
             }
