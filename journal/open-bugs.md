@@ -21,10 +21,8 @@ these by reading or saw them once, and none has a test.
 - Two orders [share a branch](bug-two-orders-share-a-branch.md) in 1 of 16 million cases, and in 1 of 254 with spares before 0.4. Full phones before 0.4 keep a dead spare's copy.
 - A device from a rehearsal fences the real site. The clinic's open forms keep their versions through a forced recovery.
 - Below format level 4, an absent store that was once damaged counts as lost after a restart of the server.
-- The import of a history misses a gap that ends with 1,000 deletions of its own records.
 - A fork's later enrolment may take an invitation from its earlier owner.
 - After an update by a standby of a later epoch, `--verify` misses the loss of the earlier value with the unsealed writes.
-- `1,234.50` in a CSV export that is resaved with commas and line feeds becomes text in a new record.
 - A backlog of 0.2.0 can restore an erased record if a spare before 0.4 answers its request for a marker of 0.4, and is replaced during the upload.
 - A renamed device owns none of its unread writes from before 0.4.
 - A cached row of 0.3.0 gives a false conflict if its own edit is older than the last 10,000 receipts. If the app has read its deletion on 0.3.0, its photo stays available offline.
