@@ -780,6 +780,10 @@ components:
         pending_writes: {type: integer, format: int64}
         site: {type: string}
         device: {type: string}
+        writable_collections:
+          type: [array, "null"]
+          items: {type: string}
+          description: The collections that the role may write, or null for all. Other writes will be refused.
         has_quorum: {type: boolean}
         restore: {oneOf: [{$ref: "#/components/schemas/RestoreProgress"}, {type: "null"}]}
         saved_position: {type: integer, format: int64}

@@ -23,6 +23,8 @@ pub struct Status {
     pub pending_writes: u64,
     pub site: Arc<str>,
     pub device: Arc<str>,
+    /// The collections that the role of the credential may write, or `None` for all. Other writes will be `refused`.
+    pub writable_collections: Option<Arc<[String]>>,
     /// Whether the server has enough devices to save writes and confirm reads.
     pub has_quorum: bool,
     /// Present while `state` is `restoring`.

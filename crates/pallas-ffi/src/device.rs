@@ -51,6 +51,8 @@ pub struct Status {
     network_error: Option<String>,
     /// The locks that the host should hold now, and when it should call `run_scheduled_work`.
     power: PowerNeeds,
+    /// The collections that the role may write, or null for all. Other writes will be refused.
+    writable_collections: Option<Vec<String>>,
 }
 
 impl From<pallas_device::Status> for Status {
@@ -61,6 +63,7 @@ impl From<pallas_device::Status> for Status {
             pending_writes: status.pending_writes,
             site: status.site.to_string(),
             device: status.device.to_string(),
+            writable_collections: status.writable_collections.as_deref().map(Vec::from),
             has_quorum: status.has_quorum,
             restore: status.restore,
             saved_position: status.saved_position,

@@ -15,7 +15,7 @@ use pallas_device_core::power::PowerPolicy;
 use pallas_device_core::storage::StorageError;
 use pallas_device_core::{ClientError, Input, Read, ReadOutput};
 use pallas_net::DataDirectory;
-use pallas_wire::identity::Peer;
+use pallas_wire::identity::{Collections, Peer};
 use pallas_wire::time::Instant;
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot, watch};
@@ -162,6 +162,10 @@ impl<'a> Driver<'a> {
             status: Status {
                 site: config.site.name.as_str().into(),
                 device: credential.name().into(),
+                writable_collections: match &credential.peer().access.write {
+                    Collections::All => None,
+                    Collections::Only(names) => Some(names.iter().cloned().collect()),
+                },
                 epoch: stored_epoch.unwrap_or_default().into(),
                 ..Status::default()
             },
