@@ -29,6 +29,6 @@ pub use host::{DiskFault, Shim};
 /// The link emulator on its own, for benchmarks of the transport.
 pub mod emulator {
     pub use crate::host::{NodeAddresses, NodeId};
-    pub use crate::link::Link;
-    pub use crate::scenario::LinkConfig;
+    pub use crate::link::{Direction, Link, LinkCounters, Medium};
+    pub use crate::scenario::{BitRate, LinkConfig};
 }

@@ -1,18 +1,19 @@
 //! The device's endpoint: it finds every server of its site and keeps a connection to each (rule S1).
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use pallas_wire::airtime::LinkAdvice;
 use pallas_wire::transport::DiscoveryMode;
 use tokio::net::UdpSocket;
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::JoinSet;
+use tokio::time::Instant;
 
 use crate::discovery::admission::request_grant;
-use crate::discovery::device_socket::{DeviceSocket, REBIND_INTERVAL, SILENCE_TIMEOUT, SocketError};
+use crate::discovery::device_socket::{DeviceSocket, REBIND_INTERVAL, ReplaceableSocket, SILENCE_TIMEOUT, SocketError};
 use crate::discovery::dial_schedule::{BeaconAction, DialOutcome, DialSchedule, FIRST_CONNECT_TIMEOUT};
 use crate::discovery::dns_sd::Browser;
 use crate::discovery::socket::{BoundEndpoint, bind_beacon_socket, create_endpoint};
@@ -81,7 +82,7 @@ impl Default for DeviceNetworkOptions {
 pub struct Discovery {
     mode: watch::Sender<DiscoveryMode>,
     network_change: Arc<Notify>,
-    socket: Arc<DeviceSocket>,
+    socket: Arc<dyn ReplaceableSocket>,
     incompatible_servers: Arc<IncompatibleServers>,
 }
 
@@ -112,8 +113,18 @@ pub fn start_device(
     credential: &Credential,
     options: DeviceNetworkOptions,
 ) -> Result<(Endpoint, Discovery, mpsc::Receiver<Event>), NetworkError> {
+    let socket =
+        DeviceSocket::bind(options.listen).map_err(|cause| NetworkError::Bind { address: options.listen, cause })?;
+    start_device_on_socket(credential, options, socket)
+}
+
+/// Like [`start_device`], on a `socket` that is bound to `options.listen`.
+pub fn start_device_on_socket(
+    credential: &Credential,
+    options: DeviceNetworkOptions,
+    socket: Arc<dyn ReplaceableSocket>,
+) -> Result<(Endpoint, Discovery, mpsc::Receiver<Event>), NetworkError> {
     let wrap_error = |cause| NetworkError::Bind { address: options.listen, cause };
-    let socket = DeviceSocket::bind(options.listen).map_err(wrap_error)?;
     let bound = create_endpoint(socket.clone(), credential, None).map_err(wrap_error)?;
     let client_config = quic::build_client_config(credential, PROTOCOL_VERSIONS, options.listen.is_ipv4());
     let (table, events) = ConnectionTable::new(credential.site().clone(), bound.socket.clone());
@@ -175,7 +186,7 @@ struct Dialer {
     incompatible_servers: Arc<IncompatibleServers>,
     options: DeviceNetworkOptions,
     bound: BoundEndpoint,
-    socket: Arc<DeviceSocket>,
+    socket: Arc<dyn ReplaceableSocket>,
     rebind_time: Instant,
     /// When the device started, resumed or changed its network.
     wake_time: Instant,
@@ -214,11 +225,14 @@ impl Dialer {
             tokio::select! {
                 Ok(()) = modes.changed() => self.enter_mode(*modes.borrow_and_update()),
                 () = discovery.network_change.notified() => self.handle_network_change(),
-                () = tokio::time::sleep_until(self.next_probe_time.into()), if is_probing => self.send_probes(),
-                () = tokio::time::sleep_until(silence_check_time.into()), if self.mode == DiscoveryMode::Voter => {
+                () = tokio::time::sleep_until(self.next_probe_time), if is_probing => self.send_probes(),
+                () = tokio::time::sleep_until(silence_check_time), if self.mode == DiscoveryMode::Voter => {
                     silence_check_time = self.probe_if_silent();
                 }
-                Some(reply) = self.bound.packets.recv() => self.handle_reply(reply.source, &reply.packet),
+                Some(reply) = self.bound.packets.recv() => match reply.local_ip {
+                    Some(IpAddr::V4(Ipv4Addr::BROADCAST)) => self.handle_broadcast(reply.source, &reply.packet),
+                    _ => self.handle_reply(reply.source, &reply.packet),
+                },
                 Some((source, packet)) = receive_packet(self.beacon_socket.as_ref()) => self.handle_broadcast(source, &packet),
                 Some(addresses) = resolve_server(self.browser.as_ref()) => self.handle_resolution(addresses),
                 Some(Ok((address, progress))) = self.tasks.join_next() => self.handle_progress(address, progress),

@@ -22,10 +22,10 @@ use std::ops::RangeInclusive;
 pub use self::discovery::announcer::ServerNetworkOptions;
 pub use credential::{Credential, CredentialError, validate_name};
 pub use data_directory::{DataDirectory, DataDirectoryError};
-pub use device::{DeviceNetworkOptions, Discovery, start_device};
-pub use discovery::device_socket::SocketError;
+pub use device::{DeviceNetworkOptions, Discovery, start_device, start_device_on_socket};
+pub use discovery::device_socket::{ReplaceableSocket, SocketError};
 pub use discovery::{BEACON_PORT, DEFAULT_SERVER_PORT};
-pub use server::start_server;
+pub use server::{start_server, start_server_on_socket};
 pub use transport::{Endpoint, Event, NetworkError, NetworkStatistics, Refusal, StatusQuery};
 
 /// The protocol versions that this build speaks. A handshake selects the highest one that both peers support.

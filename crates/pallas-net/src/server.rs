@@ -5,11 +5,11 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use quinn::Incoming;
+use quinn::{AsyncUdpSocket, Incoming, Runtime, TokioRuntime};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc};
 
 use crate::discovery::announcer::ServerNetworkOptions;
-use crate::discovery::socket::{BoundEndpoint, bind_endpoint};
+use crate::discovery::socket::{BoundEndpoint, bind_udp_socket, create_endpoint};
 use crate::discovery::{announcer, dns_sd};
 use crate::discovery_packet::{Packet, PacketKind};
 use crate::rate_limit::RateLimiter;
@@ -28,9 +28,22 @@ pub fn start_server(
     credential: &Credential,
     options: ServerNetworkOptions,
 ) -> Result<(Endpoint, mpsc::Receiver<Event>), NetworkError> {
+    let socket = bind_udp_socket(options.listen).and_then(|socket| TokioRuntime.wrap_udp_socket(socket));
+    let socket = socket.map_err(|cause| NetworkError::Bind { address: options.listen, cause })?;
+    start_server_on_socket(credential, options, socket)
+}
+
+/// Like [`start_server`], on a `socket` that is bound to `options.listen`.
+pub fn start_server_on_socket(
+    credential: &Credential,
+    options: ServerNetworkOptions,
+    socket: Arc<dyn AsyncUdpSocket>,
+) -> Result<(Endpoint, mpsc::Receiver<Event>), NetworkError> {
+    let wrap_error = |cause| NetworkError::Bind { address: options.listen, cause };
     let config = quic::build_server_config(credential, PROTOCOL_VERSIONS, options.listen.is_ipv4());
-    let BoundEndpoint { quic, socket, packets } = bind_endpoint(options.listen, credential, Some(config))?;
-    let address = quic.local_addr().map_err(|cause| NetworkError::Bind { address: options.listen, cause })?;
+    let BoundEndpoint { quic, socket, packets } =
+        create_endpoint(socket, credential, Some(config)).map_err(wrap_error)?;
+    let address = quic.local_addr().map_err(wrap_error)?;
     let (table, events) = ConnectionTable::new(credential.site().clone(), socket.clone());
     let beacon = Packet::new(PacketKind::Beacon, credential.site().id);
     let listener = Arc::new(Listener {

@@ -4,10 +4,11 @@
 
 use std::collections::VecDeque;
 use std::net::{IpAddr, SocketAddr};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
+use tokio::time::Instant;
 
 use crate::discovery_packet::{Packet, PacketKind};
 use crate::transport::QueueMonitor;
@@ -104,9 +105,7 @@ impl Admission {
             }
             let oldest_grant = self.queue.lock().granted.front().copied();
             match oldest_grant {
-                Some((_, expires_at)) => {
-                    _ = tokio::time::timeout_at(expires_at.into(), self.queue_changed.notified()).await
-                }
+                Some((_, expires_at)) => _ = tokio::time::timeout_at(expires_at, self.queue_changed.notified()).await,
                 None => self.queue_changed.notified().await,
             }
         }

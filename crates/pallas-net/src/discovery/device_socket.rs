@@ -8,7 +8,7 @@ use std::net::SocketAddr;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker, ready};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use quinn::udp::{RecvMeta, Transmit, UdpSocketState};
@@ -16,6 +16,7 @@ use quinn::{AsyncUdpSocket, UdpPoller};
 use rustix::io::Errno;
 use tokio::io::Interest;
 use tokio::net::UdpSocket;
+use tokio::time::Instant;
 
 use super::socket::bind_udp_socket;
 
@@ -81,6 +82,22 @@ fn open_socket(address: SocketAddr) -> io::Result<(UdpSocket, UdpSocketState)> {
     Ok((UdpSocket::from_std(socket)?, state))
 }
 
+/// The socket of a device. The defaults suit one that never fails.
+pub trait ReplaceableSocket: AsyncUdpSocket {
+    /// Replaces the socket. It keeps the port if it can, so that connections on an unchanged network need no migration.
+    fn rebind(&self) {}
+
+    /// Returns whether nothing has arrived for a few seconds.
+    fn is_silent(&self) -> bool {
+        false
+    }
+
+    /// Returns a failure of the last `max_age`. While packets arrive, a failure concerns only some outdated address.
+    fn get_error(&self, _max_age: Duration) -> Option<SocketError> {
+        None
+    }
+}
+
 impl DeviceSocket {
     pub fn bind(listen_address: SocketAddr) -> io::Result<Arc<Self>> {
         let socket = open_socket(listen_address)?;
@@ -97,8 +114,17 @@ impl DeviceSocket {
         Ok(Arc::new(Self { listen_address, state: Mutex::new(state) }))
     }
 
-    /// Replaces the socket. It keeps the port if it can, so that connections on an unchanged network need no migration.
-    pub fn rebind(&self) {
+    fn is_rebind_due(&self) -> bool {
+        self.state.lock().bind_time.elapsed() >= REBIND_INTERVAL
+    }
+
+    fn read_capability<T>(&self, default: T, read: fn(&UdpSocketState) -> T) -> T {
+        self.state.lock().socket.as_ref().map_or(default, |(_, state)| read(state))
+    }
+}
+
+impl ReplaceableSocket for DeviceSocket {
+    fn rebind(&self) {
         let mut state = self.state.lock();
         (state.socket, state.bind_time) = (None, Instant::now());
         match open_socket(state.local_address).or_else(|_| open_socket(self.listen_address)) {
@@ -111,22 +137,13 @@ impl DeviceSocket {
         state.receiver.take().into_iter().for_each(Waker::wake);
     }
 
-    fn is_rebind_due(&self) -> bool {
-        self.state.lock().bind_time.elapsed() >= REBIND_INTERVAL
-    }
-
-    pub fn is_silent(&self) -> bool {
+    fn is_silent(&self) -> bool {
         self.state.lock().last_receive_time.is_none_or(|time| time.elapsed() >= SILENCE_TIMEOUT)
     }
 
-    /// Returns a failure of the last `max_age`. While packets arrive, a failure concerns only some outdated address.
-    pub fn get_error(&self, max_age: Duration) -> Option<SocketError> {
+    fn get_error(&self, max_age: Duration) -> Option<SocketError> {
         let (error, time) = self.state.lock().error.clone()?;
         (time.elapsed() < max_age && self.is_silent()).then_some(error)
-    }
-
-    fn read_capability<T>(&self, default: T, read: fn(&UdpSocketState) -> T) -> T {
-        self.state.lock().socket.as_ref().map_or(default, |(_, state)| read(state))
     }
 }
 
@@ -142,7 +159,7 @@ impl UdpPoller for RetryPoller {
     fn poll_writable(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
         let retry_time = self.socket.state.lock().retry_time;
         if retry_time > Instant::now() {
-            self.timer.as_mut().reset(retry_time.into());
+            self.timer.as_mut().reset(retry_time);
             ready!(self.timer.as_mut().poll(context));
         }
         Poll::Ready(Ok(()))

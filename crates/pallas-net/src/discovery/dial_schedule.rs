@@ -2,7 +2,9 @@
 
 use std::collections::HashMap;
 use std::net::{IpAddr, SocketAddr};
-use std::time::{Duration, Instant};
+use std::time::Duration;
+
+use tokio::time::Instant;
 
 use crate::rate_limit::RateLimiter;
 
@@ -72,7 +74,7 @@ impl DialSchedule {
         let server = self.servers.entry(address).or_insert(new_server);
         let has_restarted = server.instance_id != instance_id;
         let is_due = has_restarted || (!server.is_active && now >= server.retry_time);
-        if !is_due || !self.limiter.try_acquire(now, address.ip()) {
+        if !is_due || !self.limiter.try_acquire(now.into_std(), address.ip()) {
             return BeaconAction::Ignore;
         }
         if has_restarted {

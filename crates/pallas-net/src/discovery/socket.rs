@@ -4,7 +4,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use quinn::{AsyncUdpSocket, Runtime, TokioRuntime};
+use quinn::{AsyncUdpSocket, TokioRuntime};
 use socket2::{Domain, SockRef, Socket, Type};
 use tokio::sync::mpsc;
 
@@ -43,15 +43,6 @@ pub fn create_endpoint(
     let quic =
         quinn::Endpoint::new_with_abstract_socket(config, server_config, socket.clone(), Arc::new(TokioRuntime))?;
     Ok(BoundEndpoint { quic, socket, packets })
-}
-
-pub fn bind_endpoint(
-    address: SocketAddr,
-    credential: &Credential,
-    server_config: Option<quinn::ServerConfig>,
-) -> Result<BoundEndpoint, NetworkError> {
-    let bind = || create_endpoint(TokioRuntime.wrap_udp_socket(bind_udp_socket(address)?)?, credential, server_config);
-    bind().map_err(|cause| NetworkError::Bind { address, cause })
 }
 
 /// Binds the socket on which a device receives broadcast beacons. Several devices on one host may share its port.

@@ -1,7 +1,6 @@
 //! Messages over one connection: each is one unidirectional stream, so a lost packet delays no other message.
 
 use std::sync::Arc;
-use std::time::Instant;
 
 use bytes::Bytes;
 use futures_util::{TryStreamExt, future, stream};
@@ -10,6 +9,7 @@ use pallas_wire::transport::{MAX_MESSAGE_BYTES, Priority};
 use parking_lot::Mutex;
 use quinn::{Connection, RecvStream, SendStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
+use tokio::time::Instant;
 
 use super::congestion::BurstAllowance;
 use super::dispersion::BurstMeter;

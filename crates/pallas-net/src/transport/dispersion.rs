@@ -5,9 +5,10 @@
 //! offsets, so that a lost packet does not make its sender look slow. journal/airtime-costs.md has the alternatives.
 
 use std::collections::VecDeque;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use pallas_wire::airtime::{ByteCost, CostSample, SampleKind};
+use tokio::time::Instant;
 
 /// The gap before one packet.
 const SHORT_RUN_BYTES: u64 = 1_000;

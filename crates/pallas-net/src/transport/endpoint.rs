@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::TryStreamExt;
@@ -18,6 +18,7 @@ use parking_lot::Mutex;
 use quinn::{Connection, VarInt};
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::task::AbortHandle;
+use tokio::time::Instant;
 
 use super::congestion::MAX_WINDOW_BYTES;
 use super::connection::{self, ConnectionFailure, MAX_QUEUED_BYTES, SendQueue};

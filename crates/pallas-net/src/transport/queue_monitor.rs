@@ -2,9 +2,10 @@
 //!
 //! One connection cannot tell that wait from a loss, and the retries of hundreds would lengthen it until nothing arrives.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
 /// A delay counts only if this many connections in a row show it. A single one may be a phone in power save.
 const SAMPLE_COUNT: usize = 3;

@@ -12,11 +12,11 @@ mod retry_timer;
 mod tests;
 
 use std::sync::Arc;
-use std::time::Instant;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use quinn::Connection;
+use tokio::time::Instant;
 
 use self::datagram::DatagramLink;
 use self::history::History;
@@ -117,7 +117,7 @@ impl Exchange {
                     statistics.lock().sent_message_bytes += byte_count as u64;
                 }
             }
-            () = tokio::time::sleep_until(deadline.unwrap_or_else(Instant::now).into()), if deadline.is_some() => {
+            () = tokio::time::sleep_until(deadline.unwrap_or_else(Instant::now)), if deadline.is_some() => {
                 session.channel.timer.queue_delay = monitor.get_delay(Instant::now());
                 session.channel.handle_timeout(Instant::now());
                 match session.channel.timer.retry_count() {

@@ -1,6 +1,6 @@
 //! The messages that wait for an exchange. Those that wait together travel as one.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
 use pallas_wire::message::exchange_role::ExchangeRole;
@@ -8,6 +8,7 @@ use pallas_wire::message::{OutgoingMessage, Priority};
 use pallas_wire::time::WindowedMinimum;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
+use tokio::time::Instant;
 
 /// Further messages take streams, which have congestion control. It is part of the protocol.
 pub const MAX_QUEUED_BYTES: usize = 24 << 10;

@@ -6,11 +6,12 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
 use pallas_wire::message::exchange_role::ExchangeRole;
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 
 use super::retry_timer::{RetryTimer, Timestamps};
 use crate::transport::service_time::ServiceTime;

@@ -3,9 +3,10 @@
 //! A device may send one message a second, so a smoothed estimate would lag a minute behind the link. Only the last
 //! sample counts here.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 
 /// Covers the usual variation of the link's queue.
 const MARGIN: Duration = Duration::from_millis(10);

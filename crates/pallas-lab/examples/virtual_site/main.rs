@@ -1,0 +1,124 @@
+//! A whole site in one thread and in virtual time: the real state machines and transport, on the lab's medium.
+//!
+//! Every packet crosses the medium, whether it belongs to discovery, a handshake, QUIC or an exchange. Disks and the
+//! record store are in memory, and computing takes no time, so a busy machine changes no result.
+//!
+//!     cargo run --example virtual_site -- --link hidden_groups=3 --link 'rate="25Mbit"' --timeline 2s
+
+mod device;
+mod load;
+mod network;
+mod report;
+mod server;
+mod site;
+mod store;
+
+use std::time::Duration;
+
+use clap::Parser;
+use pallas_lab::emulator::BitRate;
+use tokio::time::{Instant, sleep, timeout};
+
+use self::network::run_in_virtual_time;
+use self::report::{RebuildTimes, ServiceReport, print_timeline};
+use self::site::Site;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// The time between the start of the load and the first measurement.
+const WARM_UP_DURATION: Duration = Duration::from_secs(15);
+/// How long the requests of the last period have for their answers.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(15);
+
+#[derive(Clone, Parser)]
+struct Options {
+    /// A key of the reference scenario's [link] table, such as 'rate="15Mbit"'
+    #[arg(long)]
+    link: Vec<toml::Table>,
+    /// Number of devices in range
+    #[arg(long, default_value_t = 420)]
+    devices: usize,
+    /// Number of further devices, which leave once the history is placed
+    #[arg(long, default_value_t = 180)]
+    absent_devices: usize,
+    /// Number of devices that leave the range now and then
+    #[arg(long, default_value_t = 300)]
+    roaming_devices: usize,
+    /// A number of slow devices and their rate, such as 63:6Mbit
+    #[arg(long, value_parser = parse_slow_devices)]
+    slow: Vec<(usize, BitRate)>,
+    #[arg(long, default_value_t = 50)]
+    history_mb: usize,
+    /// Writes and reads a second, together
+    #[arg(long, default_value_t = 600.0)]
+    load: f64,
+    /// Serve each of these loads for one period, in place of a rebuild
+    #[arg(long, value_delimiter = ',')]
+    serve: Vec<f64>,
+    #[arg(long, default_value = "20s", value_parser = humantime::parse_duration)]
+    period: Duration,
+    /// Time between the primary's death and the spare's start
+    #[arg(long, default_value = "60s", value_parser = humantime::parse_duration)]
+    outage: Duration,
+    /// Time after which the rebuild is abandoned
+    #[arg(long, default_value = "300s", value_parser = humantime::parse_duration)]
+    timeout: Duration,
+    /// Print the use of the link at this interval
+    #[arg(long, value_parser = humantime::parse_duration)]
+    timeline: Option<Duration>,
+    /// Seed of the medium and the trace. Keys and timers differ in each run
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+}
+
+fn parse_slow_devices(text: &str) -> anyhow::Result<(usize, BitRate)> {
+    let (count, rate) = text.split_once(':').ok_or_else(|| anyhow::anyhow!("expected COUNT:RATE"))?;
+    Ok((count.parse()?, rate.to_owned().try_into().map_err(anyhow::Error::msg)?))
+}
+
+async fn wait_until(mut condition: impl FnMut() -> bool) {
+    while !condition() {
+        sleep(POLL_INTERVAL).await;
+    }
+}
+
+/// Returns one report for each load of [`Options::serve`].
+async fn measure_service(site: &Site) -> Vec<ServiceReport> {
+    let mut periods = Vec::new();
+    for &load in &site.options.serve {
+        *site.requests_per_second.lock() = load;
+        let (start, counters) = (Instant::now(), site.network.lock().medium.counters);
+        sleep(site.options.period).await;
+        periods.push((start, Instant::now(), site.network.lock().medium.counters - counters));
+    }
+    sleep(ANSWER_TIMEOUT).await;
+    periods.into_iter().map(|(start, end, counters)| ServiceReport::new(site, start, end, counters)).collect()
+}
+
+async fn measure_rebuild(site: &Site) -> RebuildTimes {
+    sleep(site.options.period).await;
+    site.destroy_primary();
+    sleep(site.options.outage).await;
+    let mut times = RebuildTimes::default();
+    let _ = timeout(site.options.timeout, site.rebuild_server(&mut times)).await;
+    times
+}
+
+fn main() {
+    let options = Options::parse();
+    tracing_subscriber::fmt()
+        .with_env_filter(tracing_subscriber::EnvFilter::from_env("PALLAS_LOG"))
+        .without_time()
+        .init();
+    run_in_virtual_time(options.seed, async move |network| {
+        let site = Site::start(network, options).await;
+        site.options.timeline.inspect(|&interval| _ = tokio::spawn(print_timeline(site.clone(), interval)));
+        sleep(WARM_UP_DURATION).await;
+        if site.options.serve.is_empty() {
+            println!("{}", measure_rebuild(&site).await);
+        } else {
+            for (load, report) in site.options.serve.iter().zip(measure_service(&site).await) {
+                println!("load {load}: {report}");
+            }
+        }
+    });
+}
