@@ -29,6 +29,7 @@ mod session;
 pub mod space;
 mod status;
 pub mod storage;
+mod subscriptions;
 #[cfg(test)]
 mod tests;
 mod upload;

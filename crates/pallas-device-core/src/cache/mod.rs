@@ -7,9 +7,9 @@ mod entry;
 mod evictions;
 mod format;
 mod lost_marks;
+mod overflow;
 mod row_index;
 mod selector;
-mod size_check;
 mod subscription;
 mod subscription_set;
 mod tables;
@@ -28,7 +28,7 @@ use self::evictions::Evictions;
 use self::lost_marks::LostMarks;
 use self::row_index::RowIndex;
 pub(super) use self::selector::{PageRange, Selector, create_id_row};
-pub(super) use self::subscription::{Slot, Subscription};
+pub(super) use self::subscription::{Phase, Slot, Subscription};
 use super::rows::{load_row, store_row};
 use crate::storage::{Storage, StorageError, Table};
 
@@ -46,6 +46,8 @@ pub(super) struct Cache {
     /// Whether an earlier release has applied some of those markers.
     pub needs_purge: bool,
     pub subscriptions: BTreeMap<Slot, Subscription>,
+    /// The number of subscriptions that this opening has loaded or created.
+    created_count: u64,
     pub evictions: Evictions,
     /// `None` until the first list.
     row_index: Option<RowIndex>,

@@ -1,32 +1,18 @@
 //! One subscription: which records it selects, and how far it has got.
 
-use std::collections::BTreeMap;
-use std::time::Duration;
-
-use pallas_codec::entry::{RecordKey, WritePosition};
+use pallas_codec::entry::WritePosition;
 use pallas_wire::compatibility::Release;
 use pallas_wire::index::IndexCursor;
-use pallas_wire::query::{Query, Selection, SortOrder};
-use pallas_wire::time::Instant;
+use pallas_wire::query::Selection;
 use serde::{Deserialize, Serialize};
 
 use super::entry::{CacheEntry, CachedState, Snapshot};
+use super::overflow::Overflow;
 use super::selector::Selector;
-use super::size_check::SizeCheck;
-use crate::{ClientError, ReadId};
-
-const PAGE_ITEM_COUNT: u32 = 256;
+use crate::ClientError;
 
 /// The last release that changed which records an index query matches.
 pub(super) const TEXT_MATCHING_RELEASE: Release = Release::V0_4;
-
-/// While the site saves writes, a subscription polls. Each poll that finds nothing doubles the interval.
-const MIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
-const MAX_POLL_INTERVAL: Duration = Duration::from_secs(5);
-
-/// The delay before a subscription whose records did not fit loads them again. Each failed load doubles it.
-const RELOAD_INTERVAL: Duration = Duration::from_secs(5);
-const MAX_INTERVAL_DOUBLINGS: u32 = 10;
 
 /// The number of a subscription within its store.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -85,39 +71,26 @@ pub struct Subscription {
     pub selection: Selection,
     pub progress: Option<Progress>,
     pub error: Option<ClientError>,
-    /// The one unanswered read. The answer to any other is obsolete.
-    pub read_id: Option<ReadId>,
-    pub next_poll_time: Instant,
-    poll_interval: Duration,
-    /// No read is sent before this time, in any session. `None` from a load that did not fit until the next poll.
-    pub(super) reload_time: Option<Instant>,
-    /// The number of consecutive loads that did not fit.
-    pub(super) failed_load_count: u32,
-    /// Set from a load that did not fit until the next one may start.
-    pub size_check: Option<SizeCheck>,
-    /// The copies that the current page has omitted: the version of each, and the snapshot of that answer.
-    pub(super) omitted_copies: BTreeMap<RecordKey, (Option<WritePosition>, Snapshot)>,
+    /// Changes whenever the subscription in this slot loses its progress or is replaced.
+    pub load_id: u64,
+    pub overflow: Overflow,
 }
 
 impl Subscription {
-    pub fn new(name: String, selection: Selection) -> Self {
-        Self {
-            name,
-            selection,
-            progress: None,
-            error: None,
-            read_id: None,
-            next_poll_time: Instant::default(),
-            poll_interval: Duration::ZERO,
-            reload_time: Some(Instant::default()),
-            failed_load_count: 0,
-            size_check: None,
-            omitted_copies: BTreeMap::new(),
-        }
+    pub fn new(name: String, selection: Selection, load_id: u64) -> Self {
+        Self { name, selection, progress: None, error: None, load_id, overflow: Overflow::default() }
     }
 
     pub fn reset_progress(&mut self) {
-        *self = Self::new(self.name.clone(), self.selection.clone());
+        *self = Self::new(self.name.clone(), self.selection.clone(), self.load_id + 1);
+    }
+
+    /// Moves to `phase` unless the subscription has been reset. The caller then stores the records that lead there, and
+    /// calls [`Cache::store_progress`](super::Cache::store_progress).
+    pub fn enter_phase(&mut self, phase: Option<Phase>) {
+        if let (Some(progress), Some(phase)) = (&mut self.progress, phase) {
+            (progress.phase, self.error) = (phase, None);
+        }
     }
 
     /// Returns the snapshot at which the subscription answers, now or at the end of its first load.
@@ -167,69 +140,9 @@ impl Subscription {
         }
     }
 
-    /// Notes that a page at `snapshot` omits `entry`, and returns whether to fetch it. That is useless once a fetch has
-    /// shown that an earlier answer omitted this very state: the server's release then matches text differently.
-    pub fn record_omission(&mut self, entry: &CacheEntry, snapshot: Snapshot) -> bool {
-        let is_confirmed = self.omitted_copies.get(&entry.key).is_some_and(|(version, earlier)| {
-            (*version, earlier.outbox_end_index) == (entry.state.version(), entry.snapshot.outbox_end_index)
-                && earlier.position <= entry.snapshot.position
-        });
-        if !is_confirmed {
-            self.omitted_copies.insert(entry.key.clone(), (entry.state.version(), snapshot));
-        }
-        !is_confirmed
-    }
-
-    /// Returns whether a read is due at [`Self::next_poll_time`].
-    pub fn needs_read(&self, saved_position: WritePosition) -> bool {
-        self.read_id.is_none()
-            && (self.get_complete_state().is_none_or(|(_, snapshot)| snapshot.position < saved_position)
-                || self.progress.as_ref().is_some_and(Progress::needs_reload))
-    }
-
-    /// Stops the subscription after its load number `failed_load_count` did not fit. It must hold no record.
-    pub(super) fn record_overflow(&mut self, failed_load_count: u32) {
-        self.reset_progress();
-        (self.failed_load_count, self.reload_time) = (failed_load_count, None);
-        (self.size_check, self.error) = (Some(SizeCheck::default()), Some(ClientError::StorageFull));
-    }
-
-    /// Postpones the next read, and returns true, if the last one has found that the records do not fit.
-    pub fn postpone_while_full(&mut self, now: Instant) -> bool {
-        let interval = RELOAD_INTERVAL * (1 << self.failed_load_count.min(MAX_INTERVAL_DOUBLINGS));
-        let reload_time = *self.reload_time.get_or_insert(now + interval);
-        self.next_poll_time = self.next_poll_time.max(reload_time);
-        now < reload_time
-    }
-
-    pub fn create_query(&self) -> Query {
-        let (limit, order) = (PAGE_ITEM_COUNT, SortOrder::Ascending);
-        let after = match self.progress.as_ref().map(|progress| &progress.phase) {
-            None | Some(Phase::Starting) => self.size_check.as_ref().and_then(|check| check.after.clone()),
-            Some(Phase::Loading { after, .. }) => Some(after.clone()),
-            Some(&Phase::CatchingUp { after, .. } | &Phase::Following { after, .. }) => {
-                return Query::Updates { selection: self.selection.clone(), after, limit };
-            }
-        };
-        match self.selection.clone() {
-            Selection::Prefix { collection, prefix } => {
-                Query::List { collection, prefix, after: after.map(|cursor| cursor.id), limit, order, as_of: None }
-            }
-            Selection::Index { name, condition } => Query::Index { name, condition, after, limit, order },
-        }
-    }
-
-    pub fn request_poll(&mut self, now: Instant) {
-        (self.next_poll_time, self.poll_interval) = (self.next_poll_time.min(now), Duration::ZERO);
-    }
-
-    pub fn schedule_poll(&mut self, now: Instant, has_found_updates: bool) {
-        // A poll without updates shows that the records fit.
-        if !has_found_updates && self.get_complete_state().is_some() {
-            self.failed_load_count = 0;
-        }
-        let interval = if has_found_updates { Duration::ZERO } else { self.poll_interval * 2 };
-        self.poll_interval = interval.clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL);
-        self.next_poll_time = now + self.poll_interval;
+    /// Returns whether the subscription may lack a write up to `saved_position`.
+    pub fn is_behind(&self, saved_position: WritePosition) -> bool {
+        self.get_complete_state().is_none_or(|(_, snapshot)| snapshot.position < saved_position)
+            || self.progress.as_ref().is_some_and(Progress::needs_reload)
     }
 }

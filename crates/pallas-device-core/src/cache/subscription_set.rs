@@ -3,16 +3,13 @@
 use std::collections::BTreeMap;
 
 use pallas_codec::entry::{LogEntry, Operation, RecordKey, WritePosition};
-use pallas_model::record::validate_collection;
+use pallas_model::record::{parse_index_definition, validate_collection};
 use pallas_wire::collection::{INDEX_COLLECTION, is_reserved_collection};
-use pallas_wire::query::{QueryResult, Selection};
-use pallas_wire::time::Instant;
+use pallas_wire::query::Selection;
 
 use super::format::load_progress_row;
 use super::subscription::{Phase, Progress, TEXT_MATCHING_RELEASE};
-use super::{
-    Cache, CacheEntry, CachedState, PageRange, RecordWrite, Selector, Slot, Snapshot, Subscription, create_id_row,
-};
+use super::{Cache, CacheEntry, CachedState, PageRange, RecordWrite, Selector, Slot, Snapshot, Subscription};
 use crate::rows::{load_row, store_row};
 use crate::storage::{Storage, StorageError, Table};
 use crate::{ClientError, SubscriptionStatus};
@@ -38,13 +35,15 @@ impl Cache {
     }
 
     /// While it has any subscription, the device also follows the index definitions, which offline queries need.
+    /// Returns the slots of the subscriptions that the call has set.
     pub fn set_subscription(
         &mut self,
         storage: &mut dyn Storage,
         name: &str,
         selection: Option<Selection>,
-    ) -> Result<(), ClientError> {
+    ) -> Result<Vec<Slot>, ClientError> {
         validate_subscription(name, selection.as_ref())?;
+        let names = if selection.is_some() { vec![INDEX_COLLECTION, name] } else { Vec::new() };
         if selection.is_some() {
             let definitions = Selection::Prefix { collection: INDEX_COLLECTION.into(), prefix: String::new() };
             self.replace_subscription(storage, INDEX_COLLECTION, Some(definitions))?;
@@ -55,7 +54,29 @@ impl Cache {
         }
         let selections =
             self.subscriptions.iter().map(|(slot, subscription)| (slot, &subscription.name, &subscription.selection));
-        Ok(store_row(storage, Table::ClientState, SELECTIONS_KEY, &Vec::from_iter(selections))?)
+        store_row(storage, Table::ClientState, SELECTIONS_KEY, &Vec::from_iter(selections))?;
+        Ok(names.into_iter().filter_map(|name| self.find_slot(name)).collect())
+    }
+
+    /// Looks up the index of `selection`, in the entry as `update_definition` leaves it.
+    pub fn load_selector(
+        &mut self,
+        storage: &mut dyn Storage,
+        selection: Selection,
+        update_definition: impl FnOnce(&dyn Storage, &mut CacheEntry) -> Result<(), StorageError>,
+    ) -> Result<Selector, ClientError> {
+        let Selection::Index { name, .. } = &selection else { return Ok(Selector::new(selection, None)?) };
+        let mut entry =
+            self.load_entry(storage, &RecordKey { collection: INDEX_COLLECTION.into(), id: name.clone() })?;
+        update_definition(storage, &mut entry)?;
+        let definition = entry.state.value().map(|value| parse_index_definition(value)).transpose()?;
+        Ok(Selector::new(selection, definition)?)
+    }
+
+    /// Returns whether a subscription has every write up to `saved_position`, and so waits for the next.
+    pub fn has_current_subscription(&self, saved_position: WritePosition) -> bool {
+        let mut states = self.subscriptions.values().filter_map(Subscription::get_complete_state);
+        states.any(|(_, snapshot)| snapshot.position >= saved_position)
     }
 
     /// Returns the mask of the subscriptions that must reach the saved `writes` before those leave the outbox. Until then,
@@ -93,7 +114,6 @@ impl Cache {
     /// A permanent `error` resets the subscription, which then neither answers queries nor holds back the outbox.
     pub fn record_failure(
         &mut self,
-        now: Instant,
         storage: &mut dyn Storage,
         slot: Slot,
         error: ClientError,
@@ -102,9 +122,7 @@ impl Cache {
             self.store_inferred_states(storage)?;
             self.release_entries(storage, slot)?;
         }
-        let subscription = self.get_subscription_mut(slot);
-        subscription.error = Some(error);
-        subscription.schedule_poll(now, false);
+        self.get_subscription_mut(slot).error = Some(error);
         Ok(())
     }
 
@@ -164,19 +182,6 @@ impl Cache {
         Ok(can_start)
     }
 
-    /// Moves the subscription past the answer to its [`Subscription::create_query`]. The caller then stores the
-    /// answer's records, and calls [`Self::store_progress`].
-    pub fn advance_subscription(&mut self, now: Instant, slot: Slot, result: &QueryResult, snapshot: Snapshot) {
-        let subscription = self.get_subscription_mut(slot);
-        let Some(progress) = &mut subscription.progress else { return };
-        let item_count = advance_phase(&mut progress.phase, result, snapshot);
-        subscription.error = None;
-        subscription.omitted_copies.clear();
-        if subscription.get_complete_state().is_some_and(|(_, complete)| complete == snapshot) {
-            subscription.schedule_poll(now, item_count > 0);
-        }
-    }
-
     /// A poll that finds nothing writes nothing: resuming from the older position gives the same records.
     pub fn store_progress(
         &mut self,
@@ -199,7 +204,7 @@ impl Cache {
             load_row(storage, Table::ClientState, SELECTIONS_KEY)?.unwrap_or_default();
         let mut is_intact = !selections.is_empty();
         for (slot, name, selection) in selections.into_iter().filter(|(slot, ..)| slot.0 < Slot::COUNT) {
-            let mut subscription = Subscription::new(name, selection);
+            let mut subscription = self.create_subscription(name, selection);
             subscription.progress = load_progress_row(storage, &[slot.0])?;
             // The stored terms may come from another release, which folded text differently.
             if let Some(Progress { selector, .. }) = &mut subscription.progress
@@ -213,45 +218,6 @@ impl Cache {
         Ok(is_intact)
     }
 
-    /// Makes space for the subscription in `slot` by stopping a larger one that lacks space too, if there is one.
-    pub fn abandon_larger_subscription(&mut self, storage: &mut dyn Storage, slot: Slot) -> Result<(), StorageError> {
-        let stalled = self.subscriptions.iter().filter(|&(&other, subscription)| {
-            other != slot && subscription.get_state().is_some() && subscription.error == Some(ClientError::StorageFull)
-        });
-        let mask: u64 = stalled.map(|(slot, _)| slot.mask()).sum();
-        if mask != 0 && self.select_abandoned_slot(storage, mask | slot.mask())? != slot {
-            self.abandon_subscription(storage, mask)?;
-        }
-        Ok(())
-    }
-
-    /// Stops one subscription because a row of those in `mask` does not fit, and returns its slot.
-    pub(super) fn abandon_subscription(&mut self, storage: &mut dyn Storage, mask: u64) -> Result<Slot, StorageError> {
-        let slot = self.select_abandoned_slot(storage, mask)?;
-        let failed_load_count = self.subscriptions[&slot].failed_load_count + 1;
-        self.release_entries(storage, slot)?;
-        self.get_subscription_mut(slot).record_overflow(failed_load_count);
-        Ok(slot)
-    }
-
-    /// Selects a subscription that is still loading before one in `mask`, and a larger one before a smaller one.
-    fn select_abandoned_slot(&mut self, storage: &mut dyn Storage, mask: u64) -> Result<Slot, StorageError> {
-        let mut candidates = BTreeMap::new();
-        for (&slot, subscription) in &self.subscriptions {
-            let is_loading = subscription.get_state().is_some() && !has_stored_all_pages(storage, slot)?;
-            candidates.extend((is_loading || slot.is_in_mask(mask)).then_some((slot, (is_loading, 0))));
-        }
-        self.visit_entries(storage, Table::Subscribed, |_, _, entry| {
-            for (_, (_, byte_count)) in
-                candidates.iter_mut().filter(|(slot, _)| slot.is_in_mask(entry.subscription_mask))
-            {
-                *byte_count += entry.state.value().map_or(0, |value| value.len());
-            }
-            Ok(())
-        })?;
-        Ok(candidates.into_iter().max_by_key(|&(_, rank)| rank).expect("`mask` names a subscription").0)
-    }
-
     fn replace_subscription(
         &mut self,
         storage: &mut dyn Storage,
@@ -261,8 +227,8 @@ impl Cache {
         if let Some(slot) = self.find_slot(name) {
             let subscription = self.get_subscription_mut(slot);
             if Some(&subscription.selection) == selection.as_ref() {
-                (subscription.error, subscription.next_poll_time) = Default::default();
-                subscription.reload_time = Some(Instant::default());
+                subscription.error = None;
+                subscription.overflow.cancel_delay();
                 return Ok(());
             }
             self.store_inferred_states(storage)?;
@@ -273,8 +239,15 @@ impl Cache {
         let slot = (0..Slot::COUNT).map(Slot).find(|slot| !self.subscriptions.contains_key(slot)).ok_or_else(|| {
             ClientError::InvalidRequest(format!("a device has at most {} subscriptions; remove one", Slot::COUNT - 1))
         })?;
-        self.subscriptions.insert(slot, Subscription::new(name.into(), selection));
+        let subscription = self.create_subscription(name.into(), selection);
+        self.subscriptions.insert(slot, subscription);
         Ok(())
+    }
+
+    /// The high half of a load id numbers the subscriptions, and the low half the resets of each.
+    fn create_subscription(&mut self, name: String, selection: Selection) -> Subscription {
+        self.created_count += 1;
+        Subscription::new(name, selection, self.created_count << u32::BITS)
     }
 
     /// Overwrites the copies that only a subscription shows to be outdated, before that subscription ends.
@@ -319,33 +292,8 @@ impl Cache {
 }
 
 /// Unlike the phase in memory, the stored one does not count the page that is being stored.
-fn has_stored_all_pages(storage: &dyn Storage, slot: Slot) -> Result<bool, StorageError> {
+pub(super) fn has_stored_all_pages(storage: &dyn Storage, slot: Slot) -> Result<bool, StorageError> {
     Ok(load_progress_row(storage, &[slot.0])?.is_some_and(|stored| matches!(stored.phase, Phase::Following { .. })))
-}
-
-/// Moves `phase` past the page in `result`, and returns the number of its items.
-fn advance_phase(phase: &mut Phase, result: &QueryResult, page_snapshot: Snapshot) -> usize {
-    let (item_count, next) = match (result, &mut *phase) {
-        (QueryResult::Updates(page, _), Phase::CatchingUp { after, .. } | Phase::Following { after, .. }) => {
-            match page.next {
-                Some(next) => *after = next,
-                None => *phase = Phase::Following { snapshot: page_snapshot, after: page_snapshot.position },
-            }
-            return page.items.len();
-        }
-        (QueryResult::Records(page), _) => (page.items.len(), page.next.clone().map(create_id_row)),
-        (QueryResult::Matches(page, _), _) => (page.items.len(), page.next.clone()),
-        _ => return 0,
-    };
-    let first_page = if let Phase::Loading { first_page, .. } = *phase { first_page } else { page_snapshot };
-    *phase = match next {
-        Some(after) => Phase::Loading { first_page, after },
-        None if matches!(result, QueryResult::Matches(..)) && first_page.position != page_snapshot.position => {
-            Phase::CatchingUp { first_page, after: first_page.position }
-        }
-        None => Phase::Following { snapshot: first_page, after: first_page.position },
-    };
-    item_count
 }
 
 fn validate_subscription(name: &str, selection: Option<&Selection>) -> Result<(), ClientError> {

@@ -37,6 +37,7 @@ use self::app_reads::AppRead;
 use self::erasure::ErasurePoll;
 use self::known_erasures::KnownErasures;
 use self::missing_writes::MissingWrites;
+pub(crate) use self::observation::Observation;
 use self::overlay::Overlay;
 use self::progress::UploadProgress;
 use self::reads::Reads;
@@ -45,6 +46,7 @@ use super::cache::Cache;
 use super::idempotency::IdempotencyKeys;
 use super::outbox::Outbox;
 use super::session::Session;
+use super::subscriptions::Subscriptions;
 use super::upload::Upload;
 use super::{ClientError, DeviceStatus, Event, ReadId, SubscriptionStatus};
 use crate::storage::{Storage, StorageError};
@@ -64,6 +66,7 @@ pub struct Client {
     offered_end_index: u64,
     reads: Reads,
     app_reads: BTreeMap<ReadId, AppRead>,
+    subscriptions: Subscriptions,
     subscription_reads: Vec<SubscriptionRead>,
     progress: UploadProgress,
     /// The first index of the outbox when the last write was refused for lack of space.
@@ -99,6 +102,7 @@ impl Client {
             erasure_poll: ErasurePoll::default(),
             reads: Reads::default(),
             app_reads: BTreeMap::new(),
+            subscriptions: Subscriptions::default(),
             subscription_reads: Vec::new(),
             watched_position: WritePosition::default(),
             events: VecDeque::new(),
@@ -112,7 +116,7 @@ impl Client {
         name: &str,
         selection: Option<Selection>,
     ) -> Result<(), ClientError> {
-        self.cache.set_subscription(storage, name, selection)
+        self.subscriptions.set_selection(storage, &mut self.cache, name, selection)
     }
 
     pub fn list_subscriptions(&self) -> Vec<SubscriptionStatus> {
@@ -149,9 +153,7 @@ impl Client {
         self.outbox.origins.end_session();
         self.outbox.clear_split_batches();
         self.abandon_reads(storage)?;
-        for subscription in self.cache.subscriptions.values_mut() {
-            (subscription.read_id, subscription.next_poll_time) = Default::default();
-        }
+        self.subscriptions.end_session();
         let Some(epoch) = epoch else { return Ok(()) };
         // A forced recovery may have dropped writes that the cache includes, and reuses their positions.
         if self.outbox.set_generation(storage, epoch)? {
@@ -281,7 +283,8 @@ impl Client {
         if self.events.iter().any(|event| matches!(event, Event::ReadFinished { result: Ok(_), .. })) {
             storage.sync_superseding_changes();
         }
-        let is_watching = self.watched_position > self.get_saved_position() || self.has_current_subscription();
+        let saved_position = self.get_saved_position();
+        let is_watching = self.watched_position > saved_position || self.cache.has_current_subscription(saved_position);
         let Some(session) = &mut self.session else { return Ok(Vec::new()) };
         let is_upload_due = session.gate.get_next_exchange_time() <= now || session.upload.has_grant();
         if session.is_serving() {

@@ -12,7 +12,7 @@ use crate::Source;
 use crate::cache::{CacheEntry, CachedState, PageRange, Selector, Snapshot, create_id_row};
 
 #[derive(Debug)]
-pub(super) struct Observation {
+pub(crate) struct Observation {
     pub result: QueryResult,
     pub snapshot: Snapshot,
     pub source: Source,
@@ -46,7 +46,7 @@ impl<'a> AnswerScope<'a> {
 
 /// Proves some copies outdated, without supplying their newer state.
 #[derive(Clone, Debug)]
-pub(super) enum Evidence {
+pub(crate) enum Evidence {
     /// At `position`, exactly `ids` were in `range`.
     Page { range: Box<PageRange>, ids: BTreeSet<String>, position: WritePosition },
     /// The position of the last entry of each record in a page of log entries.
@@ -128,6 +128,11 @@ impl Observation {
             _ => None,
         };
         Ok(Self { result, snapshot, source, entries, evidence })
+    }
+
+    /// Returns the range of a list or index query.
+    pub fn get_range(&self) -> Option<&PageRange> {
+        if let Some(Evidence::Page { range, .. }) = &self.evidence { Some(range) } else { None }
     }
 
     /// Returns the keys of the records of which the answer has an attachment.

@@ -41,7 +41,7 @@ impl Client {
             && let Some(edit_position) = page.items.iter().filter_map(|record| record.edit_position).max()
             && let Some(slot) = self.find_lagging_subscription(&name, edit_position)
         {
-            self.cache.get_subscription_mut(slot).request_poll(now);
+            self.subscriptions.request_update(now, &self.cache, slot);
             let deadline = now + FALLBACK_TIMEOUT.min(read.timeout);
             self.subscription_reads.push(SubscriptionRead { read_id, name, read, edit_position, deadline });
         } else {

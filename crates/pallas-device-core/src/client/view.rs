@@ -8,8 +8,6 @@ use std::collections::BTreeMap;
 
 use itertools::Itertools;
 use pallas_codec::entry::{RecordKey, WritePosition};
-use pallas_model::record::parse_index_definition;
-use pallas_wire::collection::INDEX_COLLECTION;
 use pallas_wire::index::IndexCursor;
 use pallas_wire::query::{Page, Query, QueryError, Selection, SortOrder};
 use pallas_wire::simulation::Mutation;
@@ -127,23 +125,6 @@ impl Client {
         self.view_local_page(storage, &range, query.limit, Some(&scope), false)?.ok_or_else(report_incomplete)
     }
 
-    /// Looks up the index of `selection`. `has_overlay` includes pending definitions.
-    pub(super) fn resolve_selection(
-        &mut self,
-        storage: &mut dyn Storage,
-        selection: Selection,
-        has_overlay: bool,
-    ) -> Result<Selector, ClientError> {
-        let Selection::Index { name, .. } = &selection else { return Ok(Selector::new(selection, None)?) };
-        let key = RecordKey { collection: INDEX_COLLECTION.into(), id: name.clone() };
-        let mut entry = self.cache.load_entry(storage, &key)?;
-        if has_overlay {
-            self.overlay.apply_outbox(storage, &self.outbox, &mut entry)?;
-        }
-        let definition = entry.state.value().map(|value| parse_index_definition(value)).transpose()?;
-        Ok(Selector::new(selection, definition)?)
-    }
-
     /// Returns `None` if the record's state is unknown.
     pub(super) fn view_record(
         &mut self,
@@ -240,7 +221,9 @@ impl Client {
     }
 
     fn resolve_range(&mut self, storage: &mut dyn Storage, query: &PageQuery) -> Result<PageRange, ClientError> {
-        let selector = self.resolve_selection(storage, query.selection.clone(), true)?;
+        let selector = self.cache.load_selector(storage, query.selection.clone(), |storage, definition| {
+            self.overlay.apply_outbox(storage, &self.outbox, definition)
+        })?;
         Ok(PageRange { selector, order: query.order, after: query.after.clone(), last: None })
     }
 

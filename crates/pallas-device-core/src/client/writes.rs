@@ -12,7 +12,7 @@ use pallas_wire::write::{Change, MAX_BATCH_CHANGES, MAX_WRITE_BYTES, Receipt, Wr
 use super::Client;
 use super::observation::parse_record_key;
 use super::overlay::read_record_writes;
-use crate::cache::{CacheEntry, LOWEST_VERSION, RecordWrite, Slot, split_write};
+use crate::cache::{CacheEntry, LOWEST_VERSION, RecordWrite, split_write};
 use crate::idempotency::RequestDigests;
 use crate::outbox::lacks_read_version;
 use crate::storage::{Storage, StorageError, Table};
@@ -265,14 +265,6 @@ impl Client {
             change_count += write.position_count();
         }
         Ok(false)
-    }
-
-    /// Returns whether the oldest write cannot leave the outbox before the subscription in `slot` has advanced.
-    pub(super) fn is_outbox_awaiting(&mut self, storage: &mut dyn Storage, slot: Slot) -> Result<bool, StorageError> {
-        let index = self.outbox.indexes().start;
-        let Some(receipt) = self.outbox.get_receipt(index) else { return Ok(false) };
-        let writes = split_write(index, &self.outbox.read_write(storage, index)?, Some(receipt));
-        Ok(slot.is_in_mask(self.cache.find_awaited_subscriptions(storage, &writes)?))
     }
 
     fn find_receipt(&self, storage: &dyn Storage, index: u64) -> Result<Option<Receipt>, StorageError> {

@@ -1,0 +1,175 @@
+//! Stops a subscription whose records do not fit, and finds out when they do.
+//!
+//! A page that does not fit evicts the other records and stops a subscription. So before the next load, the pages are
+//! only measured.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use pallas_wire::index::IndexCursor;
+use pallas_wire::time::Instant;
+
+use super::format::FORMAT;
+use super::subscription_set::has_stored_all_pages;
+use super::{Cache, CacheEntry, Slot, Subscription};
+use crate::ClientError;
+use crate::storage::{Storage, StorageError, Table};
+
+/// Covers the row of a subscription's progress.
+const PROGRESS_BYTES: u64 = 1 << 10;
+
+/// The delay before a subscription whose records did not fit loads them again. Each failed load doubles it.
+const RELOAD_INTERVAL: Duration = Duration::from_secs(5);
+const MAX_INTERVAL_DOUBLINGS: u32 = 10;
+
+#[derive(Debug, Default)]
+pub struct Overflow {
+    /// The number of consecutive loads that did not fit.
+    pub failed_load_count: u32,
+    reload: Reload,
+    /// Set from a load that did not fit until the next one may start.
+    pub size_check: Option<SizeCheck>,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+enum Reload {
+    #[default]
+    Due,
+    /// The delay starts at the next attempt.
+    Delayed,
+    At(Instant),
+}
+
+impl Overflow {
+    /// Returns the time before which the subscription reads nothing, in any session, if that is after `now`.
+    pub fn find_reload_time(&mut self, now: Instant) -> Option<Instant> {
+        let time = match self.reload {
+            Reload::Due => return None,
+            Reload::Delayed => now + RELOAD_INTERVAL * (1 << self.failed_load_count.min(MAX_INTERVAL_DOUBLINGS)),
+            Reload::At(time) => time,
+        };
+        self.reload = Reload::At(time);
+        (now < time).then_some(time)
+    }
+
+    pub(super) fn cancel_delay(&mut self) {
+        self.reload = Reload::Due;
+    }
+}
+
+impl Subscription {
+    /// Stops the subscription after its load number `failed_load_count` did not fit. It must hold no record.
+    fn record_overflow(&mut self, failed_load_count: u32) {
+        self.reset_progress();
+        self.overflow = Overflow { failed_load_count, reload: Reload::Delayed, size_check: Some(SizeCheck::default()) };
+        self.error = Some(ClientError::StorageFull);
+    }
+}
+
+/// The pages that have been read, and not stored.
+#[derive(Clone, Debug, Default)]
+pub struct SizeCheck {
+    pub after: Option<IndexCursor>,
+    byte_count: u64,
+    /// The size of [`Table::Cache`] at the first page.
+    evictable_bytes: Option<u64>,
+}
+
+impl Cache {
+    /// Adds a page with `entries` that ends at `next`. After the last page, the subscription loads its records.
+    pub fn measure_page<'a>(
+        &mut self,
+        storage: &mut dyn Storage,
+        slot: Slot,
+        entries: impl Iterator<Item = &'a CacheEntry>,
+        next: Option<IndexCursor>,
+    ) -> Result<(), StorageError> {
+        let SizeCheck { mut byte_count, evictable_bytes, .. } =
+            self.subscriptions[&slot].overflow.size_check.clone().unwrap_or_default();
+        for entry in entries {
+            let cached = self.load_entry(storage, &entry.key)?;
+            if cached.subscription_mask == 0 {
+                let row = CacheEntry { subscription_mask: slot.mask(), marks: cached.marks, ..entry.clone() };
+                byte_count += self.measure_entry(storage, &row);
+            }
+        }
+        let evictable_bytes = evictable_bytes.map_or_else(|| self.sum_evictable_bytes(storage), Ok)?;
+        let subscription = self.get_subscription_mut(slot);
+        if byte_count.saturating_sub(evictable_bytes) > storage.available_bytes(Table::Subscribed) {
+            subscription.record_overflow(subscription.overflow.failed_load_count + 1);
+        } else {
+            let evictable_bytes = Some(evictable_bytes);
+            subscription.overflow.size_check =
+                next.map(|next| SizeCheck { after: Some(next), byte_count, evictable_bytes });
+        }
+        Ok(())
+    }
+
+    /// Returns whether `entries` fit even if the rows that they replace free no space.
+    pub fn has_space_for_page<'a>(
+        &mut self,
+        storage: &mut dyn Storage,
+        entries: impl Iterator<Item = &'a CacheEntry>,
+    ) -> Result<bool, StorageError> {
+        let mut byte_count = PROGRESS_BYTES;
+        for entry in entries {
+            let marks = self.load_entry(storage, &entry.key)?.marks;
+            byte_count +=
+                self.measure_entry(storage, &CacheEntry { subscription_mask: u64::MAX, marks, ..entry.clone() });
+        }
+        let excess_bytes = byte_count.saturating_sub(storage.available_bytes(Table::Subscribed));
+        Ok(excess_bytes == 0 || excess_bytes <= self.sum_evictable_bytes(storage)?)
+    }
+
+    /// Makes space for the subscription in `slot` by stopping a larger one that lacks space too, if there is one.
+    pub fn abandon_larger_subscription(&mut self, storage: &mut dyn Storage, slot: Slot) -> Result<(), StorageError> {
+        let stalled = self.subscriptions.iter().filter(|&(&other, subscription)| {
+            other != slot && subscription.get_state().is_some() && subscription.error == Some(ClientError::StorageFull)
+        });
+        let mask: u64 = stalled.map(|(slot, _)| slot.mask()).sum();
+        if mask != 0 && self.select_abandoned_slot(storage, mask | slot.mask())? != slot {
+            self.abandon_subscription(storage, mask)?;
+        }
+        Ok(())
+    }
+
+    /// Stops one subscription because a row of those in `mask` does not fit, and returns its slot.
+    pub(super) fn abandon_subscription(&mut self, storage: &mut dyn Storage, mask: u64) -> Result<Slot, StorageError> {
+        let slot = self.select_abandoned_slot(storage, mask)?;
+        let failed_load_count = self.subscriptions[&slot].overflow.failed_load_count + 1;
+        self.release_entries(storage, slot)?;
+        self.get_subscription_mut(slot).record_overflow(failed_load_count);
+        Ok(slot)
+    }
+
+    /// Selects a subscription that is still loading before one in `mask`, and a larger one before a smaller one.
+    fn select_abandoned_slot(&mut self, storage: &mut dyn Storage, mask: u64) -> Result<Slot, StorageError> {
+        let mut candidates = BTreeMap::new();
+        for (&slot, subscription) in &self.subscriptions {
+            let is_loading = subscription.get_state().is_some() && !has_stored_all_pages(storage, slot)?;
+            candidates.extend((is_loading || slot.is_in_mask(mask)).then_some((slot, (is_loading, 0))));
+        }
+        self.visit_entries(storage, Table::Subscribed, |_, _, entry| {
+            for (_, (_, byte_count)) in
+                candidates.iter_mut().filter(|(slot, _)| slot.is_in_mask(entry.subscription_mask))
+            {
+                *byte_count += entry.state.value().map_or(0, |value| value.len());
+            }
+            Ok(())
+        })?;
+        Ok(candidates.into_iter().max_by_key(|&(_, rank)| rank).expect("`mask` names a subscription").0)
+    }
+
+    fn sum_evictable_bytes(&mut self, storage: &mut dyn Storage) -> Result<u64, StorageError> {
+        let mut byte_count = 0;
+        self.visit_entries(storage, Table::Cache, |cache, storage, entry| {
+            byte_count += cache.measure_entry(storage, &entry);
+            Ok(())
+        })?;
+        Ok(byte_count)
+    }
+
+    fn measure_entry(&self, storage: &dyn Storage, entry: &CacheEntry) -> u64 {
+        storage.measure_row(Table::Subscribed, &self.compute_row_key(&entry.key), &FORMAT.encode(entry))
+    }
+}
