@@ -5,6 +5,7 @@
  * @property {"online" | "restoring" | "offline"} state
  * @property {boolean} has_quorum
  * @property {number} pending_writes
+ * @property {string[] | null} writable_collections Null if the role may write all.
  * @property {{remaining_seconds: number | null} | null} restore
  */
 

@@ -35,7 +35,7 @@ export function readInput(form) {
   return Object.fromEntries([...new FormData(form)].map(([name, text]) => [name, String(text).trim()]));
 }
 
-/** @typedef {{id: string, time: string, isReentered?: boolean}} Submission */
+/** @typedef {{id: string, time: string, summary: string, isReentered?: boolean, isChecked?: boolean}} Submission */
 
 /**
  * Runs `saveInput` when `form` is submitted, and keeps the input after a failure. A retry of the same input gets the
@@ -59,9 +59,11 @@ export function handleSubmit(form, saveInput) {
     const action = event.submitter?.getAttribute("value") ?? "";
     const readContent = () => JSON.stringify([form.dataset.recordId, readInput(form), action]);
     const content = readContent();
+    const texts = [form.querySelector(".subject")?.textContent, ...Object.values(readInput(form))];
+    const summary = texts.filter(Boolean).join(", ");
     const previous = submissions.get(content) ?? unansweredSubmissions.get(content);
     /** @type {Submission} */
-    const submission = previous ?? { id: crypto.randomUUID(), time: new Date().toISOString() };
+    const submission = previous ?? { id: crypto.randomUUID(), time: new Date().toISOString(), summary };
     if (activeSubmission) {
       if (activeSubmission !== submission) showError("Not saved: the previous entry is still being saved. Try again.");
       return;
@@ -69,8 +71,6 @@ export function handleSubmit(form, saveInput) {
     activeSubmission = submission;
     if (previous && !submissions.has(content)) submission.isReentered = true;
     submissions.set(content, submission);
-    const texts = [form.querySelector(".subject")?.textContent, ...Object.values(readInput(form))];
-    const summary = texts.filter(Boolean).join(", ");
     // The form may have been closed, opened again or edited while the request ran.
     const isOnScreen = () => submissions.get(readContent()) === submission && dialog?.open !== false;
     showError("");

@@ -1,17 +1,14 @@
 // Stock counts. Increments from several offline devices add up, where puts would overwrite each other.
 
-import { listRecords, NoResponseError, replaceError, sendRequest } from "./device.js";
+import { listRecords, sendRequest } from "./device.js";
 import { getElement, getForm, handleSubmit, openDialog, readInput, showError } from "./forms.js";
 import { describeRecord, ListView } from "./list.js";
+import { SaveOperation, storeSaves } from "./saves.js";
 
 /** @typedef {import("./device.js").StoredRecord<{name?: string, count?: number}>} StockItem */
 
-const RETRY_INTERVAL_MS = 1000;
-
 const newForm = getForm("new-item");
 const countForm = getForm("count-item");
-/** The submissions whose item was new. Their retries find it in the list. @type {Set<string>} */
-const checkedSubmissionIds = new Set();
 
 /** Two devices that add one item in different spellings must arrive at the same id. @param {string} name */
 const deriveItemId = (name) =>
@@ -28,24 +25,42 @@ const getItemName = ({ id, value }) => String(value.name ?? id);
 /** @type {(limit: number) => ReturnType<typeof listRecords<StockItem>>} */
 const listStock = (limit) => listRecords("stock", "/records/stock", {}, limit);
 
-/**
- * @param {string} id
- * @param {number} count
- * @param {string} [idempotencyKey]
- */
-function incrementCount(id, count, idempotencyKey) {
+/** @param {{id: string, count: number, idempotencyKey: string}} request */
+function incrementCount({ id, count, idempotencyKey }) {
   return sendRequest("POST", `/records/stock/${encodeURIComponent(id)}/increment`, { count }, idempotencyKey);
 }
 
-/** Retries under one key until the device answers, because the user cannot tell whether it counted. @param {StockItem} item */
-async function decrementCount(item) {
-  const [key, alert] = [crypto.randomUUID(), getElement("error")];
-  const message = `${getItemName(item)} −1 is counted once, when the device answers. Keep this page open.`;
-  while (!(await incrementCount(item.id, -1, key).catch(replaceError(NoResponseError, null)))) {
-    alert.textContent = message;
-    await new Promise((resolve) => setTimeout(resolve, RETRY_INTERVAL_MS));
+/**
+ * If another device has added the item meanwhile, the creation is rejected. The opening count is therefore a write of
+ * its own, which takes effect either way.
+ * @param {{product: string, count: number, submission: import("./forms.js").Submission}} request
+ */
+async function createItem({ product, count, submission }) {
+  const id = deriveItemId(product);
+  // A retry would find its own item in the list.
+  if (!submission.isChecked) {
+    const { items } = await listStock(Infinity);
+    const existing = items.find((item) => [item.id, getItemName(item)].map(deriveItemId).includes(id));
+    if (existing) throw new Error(`${getItemName(existing)} is already in the list. Use its Count button.`);
+    submission.isChecked = true;
+    storeSaves();
   }
-  if (alert.textContent === message) alert.textContent = "";
+  const path = `/records/stock/${encodeURIComponent(id)}?if_version=0`;
+  await sendRequest("PUT", path, { name: product, count: 0 }, `${submission.id}-creation`);
+  await incrementCount({ id, count, idempotencyKey: submission.id });
+}
+
+const countChange = new SaveOperation("count", "stock", incrementCount);
+const itemCreation = new SaveOperation("item", "stock", createItem);
+
+/** Retries under one key until the device answers, because the user cannot tell whether it counted. @param {StockItem} item */
+function decrementCount(item) {
+  const [summary, request] = [
+    `${getItemName(item)} −1`,
+    { id: item.id, count: -1, idempotencyKey: crypto.randomUUID() },
+  ];
+  const message = `${summary} is counted once, when the device answers. Keep this page open.`;
+  return countChange.saveUntilAnswered(summary, request, message);
 }
 
 /** @param {StockItem} item */
@@ -55,25 +70,15 @@ function openCountForm(item) {
   openDialog(countForm);
 }
 
-// If another device has added the item meanwhile, the creation is rejected. The opening count is therefore a write of
-// its own, which takes effect either way.
-handleSubmit(newForm, async (submission) => {
+handleSubmit(newForm, (submission) => {
   const { product, count } = readInput(newForm);
-  const id = deriveItemId(product);
-  if (!checkedSubmissionIds.has(submission.id)) {
-    const { items } = await listStock(Infinity);
-    const existing = items.find((item) => [item.id, getItemName(item)].map(deriveItemId).includes(id));
-    if (existing) throw new Error(`${getItemName(existing)} is already in the list. Use its Count button.`);
-    checkedSubmissionIds.add(submission.id);
-  }
-  const path = `/records/stock/${encodeURIComponent(id)}?if_version=0`;
-  await sendRequest("PUT", path, { name: product, count: 0 }, `${submission.id}-creation`);
-  await incrementCount(id, Number(count), submission.id);
+  return itemCreation.saveOnce(submission.summary, { product, count: Number(count), submission });
 });
 
-handleSubmit(countForm, ({ id }, sign) =>
-  incrementCount(String(countForm.dataset.recordId), Number(sign) * countForm.quantity.valueAsNumber, id),
-);
+handleSubmit(countForm, ({ id, summary }, sign) => {
+  const count = Number(sign) * countForm.quantity.valueAsNumber;
+  return countChange.saveOnce(summary, { id: String(countForm.dataset.recordId), count, idempotencyKey: id });
+});
 
 // Enter would choose the first submit button.
 countForm.quantity.onkeydown = (/** @type {KeyboardEvent} */ event) => {

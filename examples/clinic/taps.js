@@ -2,13 +2,15 @@
 // the second tap of a double tap.
 
 const GUARD_INTERVAL_MS = 600;
+/** The timeout of Android. Slower taps on one button are deliberate. */
+const DOUBLE_TAP_INTERVAL_MS = 300;
 const MAX_IGNORED_SHIFT_PX = 8;
 
 /** The buttons that can be tapped. @type {Map<Element, {x: number, y: number, guardEndTime: number}>} */
 let positions = new Map();
 
-/** @param {Element} button */
-const dimButton = (button) => button.animate({ opacity: [0.3, 0.6] }, GUARD_INTERVAL_MS);
+/** @type {(button: Element, durationMs: number) => void} */
+const dimButton = (button, durationMs) => button.animate({ opacity: [0.3, 0.6] }, durationMs);
 
 /** @param {boolean} hasPageChanged False if the user has scrolled, and so expects the buttons to move. */
 function measureButtons(hasPageChanged) {
@@ -26,7 +28,7 @@ function measureButtons(hasPageChanged) {
   }
   // A second loop, so that the measurements above need only one layout.
   for (const [button, { guardEndTime }] of positions) {
-    if (guardEndTime !== previousPositions.get(button)?.guardEndTime) dimButton(button);
+    if (guardEndTime !== previousPositions.get(button)?.guardEndTime) dimButton(button, GUARD_INTERVAL_MS);
   }
 }
 
@@ -40,8 +42,8 @@ function filterClick(event) {
     event.preventDefault();
     event.stopPropagation();
   } else {
-    position.guardEndTime = event.timeStamp + GUARD_INTERVAL_MS;
-    dimButton(button);
+    position.guardEndTime = event.timeStamp + DOUBLE_TAP_INTERVAL_MS;
+    dimButton(button, DOUBLE_TAP_INTERVAL_MS);
   }
 }
 

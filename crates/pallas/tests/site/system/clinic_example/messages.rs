@@ -87,3 +87,17 @@ fn the_lists_of_stalled_subscriptions_are_marked_as_out_of_date() {
     }
     tablet.wait_for_rows("#patients", &["Ana (saved)"]);
 }
+
+#[test]
+#[ignore = "needs Python, chromium and chromedriver"]
+fn a_write_outside_the_role_is_not_reported_as_added() {
+    let (mut site, mut primary, _devices) = Site::start(7);
+    primary.kill();
+    let storekeeper = Tablet::start_with_role(&mut site, "storekeeper", "--write stock");
+
+    storekeeper.submit_form("new-patient", &[("name", "Ana")]);
+
+    storekeeper.browser.wait_for_text("Not saved: this device may not change patients.");
+    assert_eq!(storekeeper.evaluate_on_element("#added-card", "element.textContent"), "");
+    assert_eq!(storekeeper.evaluate_on_element("#new-patient [name=name]", "element.value"), "Ana");
+}

@@ -2,6 +2,7 @@
 
 mod input;
 mod messages;
+mod slow_device;
 mod tablet;
 
 use serde_json::json;
@@ -74,6 +75,8 @@ fn concurrent_edits_merge_or_are_listed_with_both_values() {
     first.submit_form("edit-patient", &[("note", "penicillin")]);
     second.wait_for_rows("#patients", &["Ana Ríos: penicillin (saved)"]);
     second.submit_form("edit-patient", &[("note", "none")]);
+    second.browser.wait_for_text(r#"Not saved: the card now has note "penicillin"."#);
+    second.submit_form("edit-patient", &[]);
     let overwritten = r#"Ana Ríos: device-8 wrote note "none", replacing note "penicillin" (overwrote)"#;
     first.wait_for_rows("#conflicts", &[overwritten]);
 
