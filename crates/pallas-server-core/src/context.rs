@@ -226,6 +226,7 @@ impl RosterContext for Context {
             );
         }
         self.archive.on_online(self.now, &mut self.presence, &mut self.link, member, peer.name.clone());
+        self.presence.record_release(member, peer.release);
         let is_in_background = report.is_some_and(|report| report.is_in_background);
         self.presence.set_background(self.presence.get_holder_id(member), is_in_background);
     }

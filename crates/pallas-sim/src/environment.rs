@@ -51,6 +51,8 @@ pub enum Situation {
     BackupFoundDamagedStripe,
     RecoveredFromBackup,
     BlockedBeyondFaultBound,
+    FormatLevelRaised,
+    OldDeviceAfterUpgrade,
     MessageFuzzed,
     StoredRowFuzzed,
 }

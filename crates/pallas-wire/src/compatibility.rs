@@ -27,6 +27,11 @@ impl Release {
         self >= Self::OLDEST_SUPPORTED
     }
 
+    /// Returns whether a node of this release can decode the register values of a site of `level`.
+    pub fn can_decode_values(self, level: FormatLevel) -> bool {
+        level < FormatLevel::V0_5 || self >= Self::V0_5
+    }
+
     pub fn iter_newest_first() -> impl Iterator<Item = Self> {
         <Self as strum::VariantArray>::VARIANTS.iter().rev().copied()
     }
@@ -44,7 +49,8 @@ impl Release {
 
 /// Bounds the formats that a site's servers store on its devices: batches, stripes, blocks and the manifest.
 ///
-/// Devices hold all of these as ciphertext, so a level excludes only servers.
+/// Devices hold all of these as ciphertext, so a level excludes only servers. From level 5 on, it also keeps the
+/// devices of release 0.4 out of the sets that store the register value.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct FormatLevel(pub u32);
 

@@ -238,17 +238,20 @@ impl Acceptor {
                 session.claim.candidate = probe.candidate;
                 if session.probed_at.replace(now).is_none()
                     && let Some(RetainedValue(value)) = &self.retained_value
+                    && session.peer.release.can_decode_values(value.membership.format_level)
                 {
                     self.messages.push_back((connection, DeviceMessage::RetainedValue(value.clone())));
                 }
-                let server_key = session.peer.key;
+                let (server_key, release) = (session.peer.key, session.peer.release);
                 // A readiness check must not miss an outdated spare until the next heartbeat.
                 if let Some(server) =
                     self.certified_server.filter(|server| server.connection != connection && self.is_voter())
                 {
                     self.report_other_servers(server.connection, server.epoch);
                 }
-                let report = self.create_report(now, server_key, &probe);
+                let mut report = self.create_report(now, server_key, &probe);
+                // The membership tells such a server that it is too old (rule U2).
+                report.value.take_if(|value| !release.can_decode_values(value.membership.format_level));
                 self.messages.push_back((connection, self.create_report_message(report)));
                 Ok(None)
             }

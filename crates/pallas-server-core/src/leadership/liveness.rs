@@ -136,6 +136,7 @@ impl Leadership {
             service.on_tick(context, &self.roster, replicator);
             service.update_space(context, &self.roster, replicator);
         }
+        self.update_member_level(context);
         self.nominate_members(context);
         self.update_site_state(context);
     }
@@ -286,14 +287,18 @@ impl Leadership {
         }
         if matches!(self.phase, Phase::CommittingRestorePoint(_)) && self.proposer.is_idle() {
             // The epoch's first value is not proposed yet, so any eligible device can join its sets.
-            return NeededDevices::find_site_shortfall(context.presence.count_eligible_devices())
-                .or_else(|| self.find_needed_ensemble_members());
+            return NeededDevices::find_site_shortfall(
+                context.presence.count_devices_for_level(context.presence.member_format_level),
+            )
+            .or_else(|| self.find_needed_ensemble_members());
         }
         find_needed_voters(&self.proposer.newest_value().membership, |voter| self.is_online(voter))
             .or_else(|| self.find_needed_ensemble_members())
             .or_else(|| {
-                NeededDevices::find_site_shortfall(context.presence.count_eligible_devices())
-                    .filter(|_| matches!(self.phase, Phase::Serving(_)))
+                NeededDevices::find_site_shortfall(
+                    context.presence.count_devices_for_level(context.presence.member_format_level),
+                )
+                .filter(|_| matches!(self.phase, Phase::Serving(_)))
             })
     }
 

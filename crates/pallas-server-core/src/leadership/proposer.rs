@@ -62,7 +62,7 @@ pub struct Proposer {
     /// The newest version of this epoch that each member has accepted.
     accepted: BTreeMap<Member, Version>,
     witnesses: BTreeSet<Member>,
-    /// The values of other branches that the next proposal records.
+    /// The values of other branches. The next proposal records each, unless it has a higher format level than that.
     pub unproposed_branches: BTreeMap<Version, Arc<RegisterValue>>,
     /// The same for ancestors of this log (rule C4).
     pub unproposed_ancestors: Vec<Branch>,
@@ -140,7 +140,10 @@ impl Proposer {
         let mut value = RegisterValue::clone(&self.value);
         edit(&mut value);
         value.membership.version = Version { epoch: roster.epoch(), counter: self.proposal_count };
-        std::mem::take(&mut self.unproposed_branches).values().for_each(|other| value.add_branch(other));
+        let level = value.membership.format_level;
+        for (_, other) in self.unproposed_branches.extract_if(.., |_, other| other.membership.format_level <= level) {
+            value.add_branch(&other);
+        }
         self.unproposed_ancestors.drain(..).for_each(|ancestor| value.add_ancestor(ancestor));
         list_retained_ancestors(context, &value).into_iter().for_each(|ancestor| value.add_ancestor(ancestor));
         let mut recipients: BTreeSet<Member> = value
@@ -203,6 +206,10 @@ impl Proposer {
         })
     }
 
+    fn can_store_value(&self, context: &Context, member: Member) -> bool {
+        context.presence.supports_level(member, self.newest_value().membership.format_level)
+    }
+
     fn is_withheld(&self, context: &Context, roster: &Roster, member: Member) -> bool {
         self.must_keep_value(context, roster, member)
             && (!self.newest_value().membership.is_voter(&member) || self.can_withhold_from_voters(context, roster))
@@ -220,8 +227,15 @@ impl Proposer {
             && !self.withheld_members.contains(&member)
             && self.unproposed_branches.is_empty();
         let is_recipient = value.membership.is_voter(&member) || is_witness;
-        if is_recipient && self.proposal_count > 0 && self.get_accepted_version(&member) < value.version() {
-            if self.must_keep_value(context, roster, member) || self.needs_retained_value(context, roster, member) {
+        if is_recipient
+            && self.can_store_value(context, member)
+            && self.proposal_count > 0
+            && self.get_accepted_version(&member) < value.version()
+        {
+            if self.must_keep_value(context, roster, member)
+                || !self.unproposed_branches.is_empty()
+                || self.needs_retained_value(context, roster, member)
+            {
                 self.retaining_members.insert(member);
                 roster.send_request(context, member, AcceptorRequest::AcceptAndRetain(value));
             } else {
@@ -244,9 +258,16 @@ impl Proposer {
         }
     }
 
+    /// A device that cannot store the values of the committed level would otherwise keep its batches for ever.
+    fn needs_no_value(&self, context: &Context, roster: &Roster, member: Member) -> bool {
+        roster.is_online(&member)
+            && !context.presence.supports_level(member, self.value.membership.format_level)
+            && !self.must_keep_value(context, roster, member)
+    }
+
     fn send_due_trim(&mut self, context: &mut Context, roster: &Roster, member: Member) {
         if let Some(&(version, trim)) = self.pending_trims.get(&member)
-            && version <= self.get_accepted_version(&member)
+            && (version <= self.get_accepted_version(&member) || self.needs_no_value(context, roster, member))
             // The retained value may list the batches.
             && !self.needs_retained_value(context, roster, member)
         {
@@ -292,13 +313,16 @@ impl Proposer {
             self.send_due_trim(context, roster, member);
         }
         let value = self.newest_value().clone();
-        self.witnesses.retain(|witness| roster.is_online(witness) && !value.membership.is_voter(witness));
+        let level = context.presence.member_format_level;
+        let can_witness =
+            |member: &Member| !value.membership.is_voter(member) && context.presence.supports_level(*member, level);
+        self.witnesses.retain(|witness| roster.is_online(witness) && can_witness(witness));
         let missing_count = WITNESS_COUNT - self.witnesses.len();
         if missing_count == 0 {
             return;
         }
         let mut eligible = roster.list_online_members();
-        eligible.retain(|member| !value.membership.is_voter(member) && !self.witnesses.contains(member));
+        eligible.retain(|member| can_witness(member) && !self.witnesses.contains(member));
         context.shuffle_fast_first(&mut eligible);
         let eligible = eligible.into_iter().filter(|&member| !self.must_keep_value(context, roster, member));
         for witness in Vec::from_iter(eligible.take(missing_count)) {

@@ -131,7 +131,7 @@ impl Reconfiguration {
 }
 
 impl Leadership {
-    fn is_restore_point_committed(&self) -> bool {
+    pub(super) fn is_restore_point_committed(&self) -> bool {
         !matches!(self.phase, Phase::RecoveringTail(_) | Phase::CommittingRestorePoint(_))
     }
 
@@ -206,10 +206,12 @@ impl Leadership {
             self.proposer.propose(context, &self.roster, Change::Revocations, |value| {
                 value.membership.revocations = self.reconfiguration.revocations.clone();
             });
-        } else if self.reconfiguration.format_level > self.value().membership.format_level {
+        } else if self.can_raise_format_level(context) {
             self.proposer.propose(context, &self.roster, Change::FormatLevel, |value| {
                 value.membership.format_level = self.reconfiguration.format_level;
             });
+            // Their members may have been selected for the lower level.
+            (self.reconfiguration.ensemble, self.reconfiguration.voters) = (None, None);
         } else if self.has_branch_changes(context) {
             self.propose_branches(context);
         } else if let Some(root) = context.archive.take_proposal(context.now, &mut context.presence, &mut context.link)
@@ -283,6 +285,7 @@ impl Leadership {
     pub(super) fn on_committed(&mut self, context: &mut Context, change: Change) {
         tracing::debug!(?change, counter = self.value().version().counter, "committed a register value");
         context.archive.set_register_value(self.value());
+        self.update_member_level(context);
         context.archive.set_outdated_servers(self.list_outdated_servers(context));
         if let Phase::Serving(service) = &mut self.phase {
             service.salvage.update_sources(context, &self.roster, self.proposer.value());

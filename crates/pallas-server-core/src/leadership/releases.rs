@@ -1,35 +1,62 @@
-//! The releases of the site's other servers, and the site's format level (rule U2).
+//! The releases of the site's nodes, and the site's format level (rule U2).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use pallas_wire::compatibility::{FormatLevel, Release};
 use pallas_wire::ids::Member;
+use pallas_wire::quorum::GENESIS_VOTER_COUNT;
 
 use super::Leadership;
 use crate::context::{Context, Session};
 
 impl Leadership {
-    /// Proposes `level`, unless the site has it or a higher one. Its formats are written only after the commit.
-    pub fn raise_format_level(&mut self, level: FormatLevel) {
+    /// Proposes `level` as soon as all voters and the ensemble support it, unless the site has it or a higher one. Its
+    /// formats are written only after the commit.
+    pub fn raise_format_level(&mut self, context: &mut Context, level: FormatLevel) {
         self.reconfiguration.format_level = self.reconfiguration.format_level.max(level);
+        self.update_member_level(context);
+    }
+
+    /// Tells the selection of sets which level their members must support.
+    ///
+    /// An upgrade, or a branch of a higher level, replaces members only while enough devices support that level.
+    pub(super) fn update_member_level(&mut self, context: &mut Context) {
+        let level = self.proposer.newest_value().membership.format_level;
+        let branch_levels = self.proposer.unproposed_branches.values().map(|value| value.membership.format_level);
+        let target = branch_levels.fold(self.reconfiguration.format_level, FormatLevel::max);
+        let is_feasible = context.presence.count_devices_for_level(target) >= GENESIS_VOTER_COUNT;
+        if self.is_restore_point_committed() {
+            self.reconfiguration.format_level = if is_feasible { level.max(target) } else { level };
+        }
+        context.presence.format_level = self.value().membership.format_level;
+        context.presence.member_format_level = level.max(self.reconfiguration.format_level);
+    }
+
+    /// Returns whether the next proposal can raise the level, because every device that has to store it can.
+    pub(super) fn can_raise_format_level(&self, context: &Context) -> bool {
+        let (value, level) = (self.value(), self.reconfiguration.format_level);
+        let ensemble = value.extents.last().into_iter().flat_map(|extent| extent.ensemble.members.iter().copied());
+        level > value.membership.format_level
+            && value
+                .membership
+                .iter_voters()
+                .chain(ensemble)
+                .all(|member| context.presence.supports_level(member, level))
     }
 
     /// Returns the level of the epoch's first value, which is one that this build writes. A new site with any node of the
-    /// previous release gets that release's level, because its spares may be as old.
-    pub(super) fn select_first_format_level(&self, context: &Context) -> FormatLevel {
-        if self.reconfiguration.format_level != FormatLevel::UNSET {
-            return self.reconfiguration.format_level.max(FormatLevel::V0_4);
+    /// previous release gets that release's level, because its spares may be as old. So it waits to hear from its voters.
+    pub(super) fn select_first_format_level(&self, context: &Context) -> Option<FormatLevel> {
+        if self.value().membership.format_level != FormatLevel::UNSET {
+            return Some(self.reconfiguration.format_level.max(FormatLevel::V0_4));
         }
-        let servers = self.list_other_servers(context).into_values().flatten();
-        let oldest = context
-            .sessions
-            .values()
-            .map(|session| session.peer.release)
-            .chain(servers.filter(|release| release.is_supported()))
-            .min();
-        let older = oldest.filter(|&release| release < Release::CURRENT);
-        older.map_or(context.config.archive.max_format_level, Release::get_format_level)
+        let servers = self.list_other_servers(context).into_values().flatten().filter(|release| release.is_supported());
+        let devices =
+            context.sessions.values().map(|session| session.peer.release).chain(context.presence.iter_releases());
+        let older = devices.chain(servers).min().filter(|&release| release < Release::CURRENT);
+        let level = older.map_or(context.config.archive.max_format_level, Release::get_format_level);
+        self.value().membership.has_quorum(|&voter| context.presence.supports_level(voter, level)).then_some(level)
     }
 
     /// Other devices than online voters get no heartbeats, so their reports of servers go stale.

@@ -173,7 +173,8 @@ impl Leadership {
         if request.is_some() && !context.archive.is_root_read() {
             return None;
         }
-        let voter_sets = self.select_first_voter_sets(context, request)?;
+        let format_level = self.select_first_format_level(context)?;
+        let voter_sets = self.select_first_voter_sets(context, request, format_level)?;
         let loss_report = request.map(|request| LossReport {
             epoch: start.epoch,
             excluded_devices: request.excluded.values().cloned().collect(),
@@ -182,7 +183,7 @@ impl Leadership {
             quarantined_extents: tail.abandoned_extents.clone(),
         });
         let base = request.map(|request| Branch::from_base(self.value(), &request.lost_stripes));
-        let format_level = self.select_first_format_level(context);
+
         context.proposed_generation = context.proposed_generation.max(start.epoch.generation);
         self.proposer.propose(context, &self.roster, Change::RestorePoint, |value| {
             value.membership.voter_sets = voter_sets;
@@ -205,9 +206,16 @@ impl Leadership {
         &self,
         context: &mut Context,
         request: Option<&RecoveryRequest>,
+        format_level: FormatLevel,
     ) -> Option<Vec<VoterSet>> {
         let membership = &self.value().membership;
-        if request.is_none_or(|request| membership.has_quorum(|voter| !request.excluded.contains_key(voter))) {
+        // A rollback can adopt the voters of a lower level.
+        let can_vote = |voter: &Member| {
+            context.presence.find_release(*voter).is_none_or(|release| release.can_decode_values(format_level))
+        };
+        if request.is_none_or(|request| {
+            membership.has_quorum(|voter| !request.excluded.contains_key(voter) && can_vote(voter))
+        }) {
             return Some(membership.voter_sets.clone());
         }
         let voters = context.select_voters(&[])?;

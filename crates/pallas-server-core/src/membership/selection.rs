@@ -207,6 +207,14 @@ impl SetSelector<'_> {
         (is_useful && !is_unchanged).then_some(selected)
     }
 
+    /// Returns whether `device` must leave its sets. The members of a committed level support it unless they are known
+    /// not to, but an upgrade needs proof of that.
+    fn is_excluded(&self, device: &DeviceRecord) -> bool {
+        let is_upgrading = self.presence.member_format_level > self.presence.format_level;
+        let is_judged = is_upgrading || self.presence.find_release(device.member).is_some();
+        device.is_excluded() || is_judged && !self.presence.can_store_values(device)
+    }
+
     fn count_failed_members(&self, members: &[Member]) -> usize {
         let devices =
             members.iter().filter_map(|&member| self.presence.get_device(self.presence.get_holder_id(member)));
@@ -214,7 +222,8 @@ impl SetSelector<'_> {
     }
 
     fn list_candidates(&self, rules: &SetRules, current: &[Member]) -> Vec<Candidate<'_>> {
-        let eligible = self.presence.iter().filter(|(_, device)| device.is_eligible());
+        let eligible =
+            self.presence.iter().filter(|(_, device)| device.is_eligible() && self.presence.can_store_values(device));
         let required_bytes = self.get_required_tail_bytes();
         let candidates = eligible.map(|(holder, device)| {
             let (is_member, is_charging) = (current.contains(&device.member), device.session.is_charging);
@@ -285,7 +294,7 @@ impl SetSelector<'_> {
         let mut absent_count = 0;
         for &member in current {
             let absence = match self.presence.get_device(self.presence.get_holder_id(member)) {
-                Some(device) if device.is_excluded() => return true,
+                Some(device) if self.is_excluded(device) => return true,
                 Some(device) if device.is_online() => continue,
                 Some(device) => self.now - device.session.changed_at,
                 None => observed,
@@ -314,15 +323,16 @@ impl SetSelector<'_> {
             let is_member = current.contains(member);
             let is_preferred = rules.needs_morning_quorum && self.is_expected_in_morning(member);
             (
-                !device.is_some_and(DeviceRecord::is_excluded),
+                !device.is_some_and(|device| self.is_excluded(device)),
                 is_member || device.is_some_and(|device| device.is_online() || self.presence.is_absence_usual(device)),
                 f64::from(u8::from(is_preferred))
                     + if is_member { MEMBER_AVAILABILITY_BONUS } else { 0.0 }
                     + device.map_or(0.0, |device| self.presence.get_availability(device)),
             )
         };
-        let known =
-            self.presence.devices.values().filter(|device| self.has_statistics && !self.presence.is_lost(device));
+        let known = self.presence.devices.values().filter(|device| {
+            self.has_statistics && !self.presence.is_lost(device) && self.presence.can_store_values(device)
+        });
         let is_new_key = |member: &Member| current.iter().all(|other| other.device_key != member.device_key);
         let mut absent: Vec<Member> = known.map(|device| device.member).filter(is_new_key).collect();
         absent.sort_unstable();

@@ -7,6 +7,7 @@ use pallas_wire::compatibility::FormatLevel;
 use pallas_wire::forced_recovery::{OrderWithRevocations, RecoveryRequest};
 use pallas_wire::identity::{CertificateError, Revocation};
 use pallas_wire::ids::{Member, get_branch_label};
+use pallas_wire::quorum::GENESIS_VOTER_COUNT;
 use pallas_wire::register::branch::LostStripes;
 use pallas_wire::register::{RegisterValue, Version};
 
@@ -48,6 +49,11 @@ pub enum AdministrationError {
     UsedBranch,
     #[error("this server is serving, and the order is not for the attachments that it lacks now; request a new one")]
     OtherLosses,
+    #[error(
+        "the new format level needs {GENESIS_VOTER_COUNT} connected devices of this release as voters, and the site has \
+         {0}; upgrade more devices first"
+    )]
+    TooFewUpgradedDevices(usize),
 }
 
 /// A command only changes state. Its effects follow with the next event, at the latest with the next timer.
@@ -65,7 +71,13 @@ impl Server {
     /// Lets the site use every format of this release. The status shows the new level once the register holds it.
     pub fn raise_format_level(&mut self) -> Result<FormatLevel, AdministrationError> {
         let level = self.context.config.archive.max_format_level;
-        self.leadership.as_mut().ok_or(AdministrationError::NoEpoch)?.raise_format_level(level);
+        let leadership = self.leadership.as_mut().filter(|leadership| leadership.is_restored());
+        let leadership = leadership.ok_or(AdministrationError::NoEpoch)?;
+        let device_count = self.context.presence.count_devices_for_level(level);
+        if level > leadership.value().membership.format_level && device_count < GENESIS_VOTER_COUNT {
+            return Err(AdministrationError::TooFewUpgradedDevices(device_count));
+        }
+        leadership.raise_format_level(&mut self.context, level);
         Ok(level)
     }
 

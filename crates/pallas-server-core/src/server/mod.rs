@@ -359,7 +359,8 @@ impl Server {
         self.discovery.probe_unreported_devices(&mut self.context);
         let leadership = self.leadership.insert(Leadership::start(&mut self.context, election_result));
         // A rollback adopts an older value, but may continue it with local batches of the newest value's level.
-        self.discovery.membership.iter().for_each(|newest| leadership.raise_format_level(newest.format_level));
+        let newest_level = self.discovery.membership.as_ref().map(|newest| newest.format_level);
+        leadership.raise_format_level(&mut self.context, newest_level.unwrap_or_default());
         leadership.merge_revocations(&mut self.context, &self.ordered_revocations);
         for value in self.discovery.branch_values.values() {
             leadership.record_branch(&mut self.context, value.clone());

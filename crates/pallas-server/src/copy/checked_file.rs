@@ -4,7 +4,7 @@ use std::io::{self, ErrorKind};
 use std::path::Path;
 
 use pallas_codec::hash::Hash;
-use pallas_codec::versioned::Format;
+use pallas_codec::versioned::{DecodeError, Format};
 use pallas_net::files::{self, FileError};
 use serde::de::DeserializeOwned;
 
@@ -53,6 +53,13 @@ pub(super) fn read_checked_file(path: &Path) -> Result<Vec<u8>, ReadError> {
 }
 
 pub(super) fn decode_checked_file<T: DeserializeOwned>(path: &Path, format: Format) -> Result<T, ReadError> {
-    let result = format.decode(&read_checked_file(path)?);
+    decode_checked_file_with(path, |encoded| format.decode(encoded))
+}
+
+pub(super) fn decode_checked_file_with<T>(
+    path: &Path,
+    decode: impl FnOnce(&[u8]) -> Result<T, DecodeError>,
+) -> Result<T, ReadError> {
+    let result = decode(&read_checked_file(path)?);
     result.map_err(|error| ReadError::Unreadable(FileError::wrap("decode", path)(io::Error::other(error))))
 }

@@ -9,19 +9,22 @@ use itertools::Itertools;
 use pallas_codec::entry::WritePosition;
 use pallas_codec::hash::Hash;
 use pallas_codec::keyring::Keyring;
-use pallas_codec::versioned::{Corruption, DecodeError, Format};
+use pallas_codec::versioned::{Corruption, DecodeError, Format, migrate};
 use pallas_server_core::LocalTail;
 use pallas_server_core::local_copy::{LocalValue, ValueSummary};
+use pallas_wire::compatibility::FormatLevel;
 use pallas_wire::ids::{BranchId, Epoch};
 use pallas_wire::register::RegisterValue;
 use serde::{Deserialize, Serialize};
 
 use super::batch_link::{LogRow, find_chain_end};
 use super::batch_log::StoredBatch;
-use super::checked_file::{ReadError, append_checksum, decode_checked_file};
+use super::checked_file::{ReadError, append_checksum, decode_checked_file_with};
 use super::high_water_mark::HighWaterMark;
 
 const FORMAT: Format = Format::new("a value file", 1);
+/// Has the same fields. Its version makes release 0.4 refuse a value of format level 5, and not take it for damage.
+const LEVEL_5_FORMAT: Format = Format::new(FORMAT.name, 2);
 const ENCRYPTION_DOMAIN: &str = "pallas value file";
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,19 +33,22 @@ pub(super) struct ValueFile {
     encrypted_value: Bytes,
     /// Empty while the batch log holds the value's unsealed batches.
     pub batches: BTreeSet<StoredBatch>,
+    #[serde(skip)]
+    is_level_5: bool,
 }
 
 impl ValueFile {
     pub fn encrypt(keyring: &Keyring, local: &LocalValue) -> Self {
         let encrypted_value = keyring.encrypt(ENCRYPTION_DOMAIN, &FORMAT.encode(&local.value)).into();
-        Self { summary: local.summary.clone(), encrypted_value, batches: BTreeSet::new() }
+        let is_level_5 = local.value.membership.format_level >= FormatLevel::V0_5;
+        Self { summary: local.summary.clone(), encrypted_value, batches: BTreeSet::new(), is_level_5 }
     }
 
     /// Returns a file without a value, which nothing supersedes. It retains data whose value is unknown.
     pub fn create_quarantine(stripes: BTreeSet<Hash>, batches: BTreeSet<StoredBatch>) -> Self {
         let mut summary = ValueSummary::default();
         summary.stripes.optional = stripes;
-        Self { summary, encrypted_value: Bytes::new(), batches }
+        Self { summary, encrypted_value: Bytes::new(), batches, is_level_5: false }
     }
 
     pub fn is_quarantine(&self) -> bool {
@@ -124,16 +130,21 @@ impl ValueFile {
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        append_checksum(FORMAT.encode(self))
+        append_checksum(if self.is_level_5 { LEVEL_5_FORMAT } else { FORMAT }.encode(self))
+    }
+
+    fn decode(encoded: &[u8]) -> Result<Self, DecodeError> {
+        let file = LEVEL_5_FORMAT.decode_migrating(encoded, &[migrate::<Self, Self>])?;
+        Ok(Self { is_level_5: encoded[0] == LEVEL_5_FORMAT.version, ..file })
     }
 
     pub fn read(path: &Path) -> Result<Self, ReadError> {
-        decode_checked_file(path, FORMAT)
+        decode_checked_file_with(path, Self::decode)
     }
 
     /// Returns whether the file at `path` ends before the end of its checksum.
     pub fn is_truncated(path: &Path) -> bool {
-        std::fs::read(path).is_ok_and(|contents| match FORMAT.decode::<Self>(&contents) {
+        std::fs::read(path).is_ok_and(|contents| match Self::decode(&contents) {
             Err(DecodeError::Corrupt { reason, .. }) => match reason {
                 Corruption::TrailingBytes(count) => count < size_of::<Hash>(),
                 Corruption::Empty | Corruption::Deserialization(postcard::Error::DeserializeUnexpectedEnd) => true,

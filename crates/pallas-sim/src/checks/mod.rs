@@ -3,6 +3,7 @@
 mod archive;
 pub(crate) mod erasure;
 mod history;
+pub(crate) mod previous_release;
 mod register;
 mod space;
 mod status;

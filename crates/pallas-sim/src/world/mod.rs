@@ -139,12 +139,7 @@ impl World {
             let local_time = process.clock.get_local_time(self.environment.now);
             process.stall_monitor.check_status(&mut self.environment, &self.history, local_time, &process.machine);
         }
-        if self.environment.now >= self.release_plan.format_raise_time {
-            for process in self.servers.iter_mut().flat_map(|node| &mut node.process) {
-                // A server without an epoch refuses the command.
-                let _ = process.machine.raise_format_level();
-            }
-        }
+        self.run_due_upgrades();
         self.discover_servers(TICK_INTERVAL);
         self.environment.schedule_action(TICK_INTERVAL, Action::Tick);
     }

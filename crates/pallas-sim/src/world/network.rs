@@ -9,6 +9,7 @@ use pallas_device_core::Input;
 use pallas_server_core::Event;
 use pallas_server_core::link::link_model::LinkModel;
 use pallas_wire::airtime::{ByteCost, CostSample};
+use pallas_wire::compatibility::Release;
 use pallas_wire::identity::Peer;
 use pallas_wire::ids::{ConnectionId, Member};
 use pallas_wire::message::{DeviceMessage, ServerMessage};
@@ -19,8 +20,10 @@ use rand::Rng;
 use super::World;
 use super::process::ProcessClock;
 use crate::action::{Action, NetworkAction, Packet, Side};
+use crate::checks::previous_release::{can_decode_device_message, can_decode_server_message};
 use crate::environment::Situation;
 use crate::trace::Summary;
+use crate::violation::Check;
 
 const MAX_RETRANSMISSION_INTERVAL: Duration = Duration::from_millis(1_500);
 /// An idle end learns from its keep-alive that the other end has closed.
@@ -53,6 +56,7 @@ struct Connection {
     is_open: [bool; 2],
     /// The cancellable messages that were sent earlier are never delivered.
     cancelled_at: Duration,
+    release: Release,
 }
 
 /// Converts the id of a connection at its device into the one that the server and the network use.
@@ -182,7 +186,9 @@ impl World {
             return;
         }
         let connection = ConnectionId(self.network.connections.len() as u64);
+        let release = self.release_plan.negotiate_release(server, device);
         self.network.connections.push(Connection {
+            release,
             server,
             device,
             address_index,
@@ -192,7 +198,6 @@ impl World {
         });
         self.network.open_connections.push(connection);
         self.environment.print_trace(format_args!("d{device} connects to s{server}"));
-        let release = self.release_plan.negotiate_release(self.environment.now, server, device);
         let [server_peer, peer] = [&self.servers[server].credential, &self.devices[device].credential]
             .map(|credential| Peer { release, ..credential.peer.clone() });
         self.pass_device_input(
@@ -266,19 +271,32 @@ impl World {
 
     /// Like a real driver, the receiver closes the connection if it cannot decode `payload`.
     fn deliver_message(&mut self, &Packet { connection, receiver, ref payload, sent_at }: &Packet) {
-        let Connection { server, device, member, cancelled_at, .. } = self.network.get_connection(connection);
+        let Connection { server, device, member, cancelled_at, release, .. } = self.network.get_connection(connection);
+        let is_checked = release < Release::CURRENT && self.environment.fuzzing_probability.is_none();
         let result = match receiver {
             Side::Server => DeviceMessage::decode(payload).map(|message| {
                 if message.priority() == Priority::Cancellable && sent_at < cancelled_at {
                     return;
                 }
                 self.environment.print_trace(format_args!("d{device} -> s{server} {}", Summary(&message)));
+                let description = format_args!("release 0.4 cannot decode {}", Summary(&message));
+                self.environment.require(
+                    Check::Rule("U1"),
+                    !is_checked || can_decode_device_message(&message),
+                    description,
+                );
                 self.monitor.observe_delivery(member, connection, &message);
                 self.measure_link(connection, payload.len() as u64);
                 self.pass_server_event(server, Event::Message { connection, message });
             }),
             Side::Device => ServerMessage::decode(payload).map(|message| {
                 self.environment.print_trace(format_args!("s{server} -> d{device} {}", Summary(&message)));
+                let description = format_args!("release 0.4 cannot decode {}", Summary(&message));
+                self.environment.require(
+                    Check::Rule("U1"),
+                    !is_checked || can_decode_server_message(&message),
+                    description,
+                );
                 if message.cancels_reads() {
                     self.network.connections[connection.0 as usize].cancelled_at = self.environment.now;
                 }

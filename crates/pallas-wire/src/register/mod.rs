@@ -1,6 +1,7 @@
 //! The register value: the one replicated record of where everything else is.
 
 pub mod branch;
+mod encoding;
 pub mod fork;
 
 use std::collections::BTreeMap;
@@ -12,6 +13,7 @@ use pallas_codec::hash::Hash;
 use serde::{Deserialize, Serialize};
 
 use self::branch::Branch;
+pub use self::encoding::{Section, Sections};
 use crate::compatibility::FormatLevel;
 use crate::identity::RevocationList;
 use crate::ids::{BatchPosition, Epoch, LogPoint, Member};
@@ -109,7 +111,7 @@ pub struct EpochStart {
     pub restore_point: WritePosition,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct RegisterValue {
     pub membership: Membership,
     /// The most recent epochs that committed a restore point, oldest first.
@@ -121,6 +123,8 @@ pub struct RegisterValue {
     pub loss_reports: Vec<LossReport>,
     /// The states of other branches whose writes this log has taken over, or has yet to.
     pub branches: Vec<Branch>,
+    /// Empty below format level 5.
+    pub sections: Sections,
 }
 
 /// [`RegisterValue`] in format version 1.
@@ -143,6 +147,7 @@ impl RegisterValue {
             archive: ArchiveRoot::default(),
             loss_reports: Vec::new(),
             branches: Vec::new(),
+            sections: Sections::default(),
         }
     }
 

@@ -63,6 +63,7 @@ fn create_value() -> Arc<RegisterValue> {
     let archive = ArchiveRoot { sealed: POINT, manifest, deletion_floor: STAMP };
     let ranges = vec![WritePosition(18)..=WritePosition(19)];
     Arc::new(RegisterValue {
+        sections: Default::default(),
         membership: create_membership(),
         epoch_history: vec![EpochStart { epoch: EPOCH, restore_point: WritePosition(20) }],
         extents: extents.clone(),

@@ -6,6 +6,7 @@ use clap::Args;
 use pallas_server::admin::AdminClient;
 use pallas_server_core::{AdministrationError, ServerState};
 use pallas_status::server::format_device_releases;
+use pallas_wire::quorum::GENESIS_VOTER_COUNT;
 
 #[derive(Args, Debug)]
 pub struct UpgradeArguments {
@@ -37,7 +38,11 @@ impl UpgradeArguments {
                 None => println!("  Possibly excluded: {name} (run `pallas --version` on it)"),
             }
         }
-        println!("It excludes no device. Connected: {}.", format_device_releases(&releases));
+        println!("Older devices still write, read and hold fragments, but only those of release {release} can vote.");
+        println!("Upgrade the tablets that stay on site first. Connected: {}.", format_device_releases(&releases));
+        let device_count = releases.device_counts.get(release).copied().unwrap_or(0);
+        anyhow::ensure!(device_count >= GENESIS_VOTER_COUNT, AdministrationError::TooFewUpgradedDevices(device_count));
+        println!("The site has enough devices of release {release} for its voters.");
         if self.yes {
             println!("The site now has format level {}.", server.raise_format_level()?);
         } else {

@@ -8,6 +8,7 @@ mod holder_ids;
 mod marks;
 mod night;
 mod notes;
+mod releases;
 mod sleep;
 #[cfg(test)]
 pub(crate) mod tests;
@@ -17,6 +18,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pallas_codec::signing::PublicKey;
+use pallas_wire::compatibility::{FormatLevel, Release};
 use pallas_wire::ids::Member;
 use pallas_wire::quorum::GENESIS_VOTER_COUNT;
 use pallas_wire::stripe::HolderId;
@@ -60,6 +62,9 @@ pub struct DeviceRecord {
     /// Present if the last valid credential is not that of the member key. The page stores it among the marks.
     #[serde(skip)]
     later_credential: Option<marks::CredentialKeys>,
+    /// The release of the last connection, if it is known.
+    #[serde(skip)]
+    release: Option<Release>,
     #[serde(skip)]
     pub(super) session: SessionState,
 }
@@ -137,6 +142,10 @@ pub struct Presence {
     pub ensemble_ranking: ensemble_rank::EnsembleRanking,
     /// The space for batches that a waiting write needs on each member of the ensemble, and until when.
     pub(crate) tail_requirement: (u64, Instant),
+    /// The committed format level.
+    pub(crate) format_level: FormatLevel,
+    /// The level whose values new voters and ensemble members must decode. It is higher during an upgrade.
+    pub(crate) member_format_level: FormatLevel,
     slot_seconds: u16,
     site_second: u64,
     /// The instant that corresponds to `site_second`.
@@ -168,6 +177,8 @@ impl Presence {
         Self {
             ensemble_ranking: Default::default(),
             tail_requirement: Default::default(),
+            format_level: FormatLevel::UNSET,
+            member_format_level: FormatLevel::UNSET,
             slot_seconds: slot_duration.as_secs().clamp(1, u16::MAX.into()) as u16,
             site_second: 0,
             updated_at: Instant::default(),
@@ -247,6 +258,7 @@ impl Presence {
                 last_seen_second: self.site_second,
                 history: AttendanceHistory::default(),
                 later_credential: None,
+                release: None,
                 session: SessionState::default(),
             }
         });

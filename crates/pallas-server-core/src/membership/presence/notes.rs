@@ -4,15 +4,18 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use pallas_codec::versioned::{DecodeError, Format, migrate};
+use pallas_wire::compatibility::FormatLevel;
 use pallas_wire::ids::Member;
 use pallas_wire::status::archive::AbsenceBound;
 use pallas_wire::stripe::HolderId;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::marks::DeviceMarks;
 use super::{DeviceRecord, Presence, PresenceSnapshot};
 
-const PAGE_FORMAT: Format = Format::new("presence statistics", 4);
+const PAGE_FORMAT: Format = Format::new("presence statistics", 5);
+const LEVEL_4_PAGE_FORMAT: Format = Format::new(PAGE_FORMAT.name, 4);
 /// Bounds the size of the page at a site whose backups each get a new directory.
 const MAX_BACKUP_PATH_COUNT: usize = 32;
 
@@ -50,6 +53,15 @@ impl SiteNotes {
 
 #[derive(Serialize, Deserialize)]
 struct PresencePage(PresenceSnapshot, SiteNotes, DeviceMarks, BTreeSet<String>, BTreeMap<Member, HolderId>);
+
+/// A page of version 5 appends the devices that are not known to run release 0.5.
+type PageWithReleases = (PresencePage, Option<BTreeSet<Member>>);
+
+fn migrate_page<Old: DeserializeOwned + Into<PresencePage>>(
+    body: &[u8],
+) -> postcard::Result<(PageWithReleases, &[u8])> {
+    migrate::<Old, PresencePage>(body).map(|(page, trailing)| ((page, None), trailing))
+}
 
 /// It has no holder ids.
 type PageVersion3 = (PresenceSnapshot, SiteNotes, DeviceMarks, BTreeSet<String>);
@@ -107,20 +119,29 @@ impl Presence {
 
     /// Returns the payload of a new presence page, if the statistics have changed.
     pub fn encode_changed_page(&mut self) -> Option<Vec<u8>> {
-        Some(PAGE_FORMAT.encode(&PresencePage(
+        let page = PresencePage(
             self.take_changed_snapshot()?,
             self.notes.clone(),
             self.list_marks(),
             self.notes.backup_paths.clone(),
             self.holder_ids.clone(),
-        )))
+        );
+        Some(if self.format_level >= FormatLevel::V0_5 {
+            PAGE_FORMAT.encode::<PageWithReleases>(&(page, Some(self.list_outdated_members())))
+        } else {
+            LEVEL_4_PAGE_FORMAT.encode(&page)
+        })
     }
 
     pub fn restore_page(&mut self, payload: &[u8]) -> Result<(), DecodeError> {
-        let PresencePage(snapshot, stored, marks, backup_paths, holder_ids) = PAGE_FORMAT.decode_migrating(
-            payload,
-            &[migrate::<PresenceSnapshot, _>, migrate::<(PresenceSnapshot, SiteNotes), _>, migrate::<PageVersion3, _>],
-        )?;
+        let migrations = [
+            migrate_page::<PresenceSnapshot>,
+            migrate_page::<(PresenceSnapshot, SiteNotes)>,
+            migrate_page::<PageVersion3>,
+            migrate_page::<PresencePage>,
+        ];
+        let (PresencePage(snapshot, stored, marks, backup_paths, holder_ids), outdated_members) =
+            PAGE_FORMAT.decode_migrating(payload, &migrations)?;
         self.restore_holder_ids(&holder_ids);
         self.page_unix_time = stored.unix_time;
         // A process that regains the epoch may read a page that it has written itself.
@@ -147,6 +168,9 @@ impl Presence {
         }
         self.restore_snapshot(snapshot);
         self.restore_marks(&marks);
+        if let Some(members) = outdated_members {
+            self.restore_releases(&members);
+        }
         self.notes.backup_paths.extend(backup_paths);
         Ok(())
     }

@@ -7,6 +7,7 @@ mod credentials;
 mod device_node;
 mod erasure;
 mod forced_recovery;
+mod format_levels;
 mod identity;
 mod returns;
 mod server_node;

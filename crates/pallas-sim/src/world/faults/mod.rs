@@ -54,6 +54,7 @@ impl World {
     }
 
     pub fn end_faults(&mut self) {
+        self.finish_upgrades();
         (self.environment.is_faulty, self.is_backup_seed) = (false, false);
         // Deaths still strike in the phases that only a healed site reaches.
         self.fault_plan.phase_faults.retain(|&(_, fault)| fault == Fault::ServerCrash);

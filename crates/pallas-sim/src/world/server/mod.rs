@@ -6,6 +6,7 @@ mod disk;
 
 use std::time::Duration;
 
+use pallas_server_core::archive::ArchiveConfig;
 use pallas_server_core::archive::ArchiveEffect;
 use pallas_server_core::archive::status::ReadinessReport;
 use pallas_server_core::{Effect, EncryptedBatch, Event, GenesisState, Server, ServerConfig, ServerState};
@@ -83,12 +84,13 @@ impl World {
             return;
         }
         environment.print_trace(format_args!("s{index} starts"));
+        let max_format_level = self.release_plan.get_server_release(index).get_format_level();
         let config = ServerConfig {
             site: self.site.clone(),
             signing_key: node.credential.signing_key.clone(),
             keyring: KEYRING,
             genesis: node.disk.genesis.clone(),
-            archive: environment.settings.archive.clone(),
+            archive: ArchiveConfig { max_format_level, ..environment.settings.archive.clone() },
             random_seed: environment.rng.random(),
         };
         let clock = ProcessClock::start(environment);
