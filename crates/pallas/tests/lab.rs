@@ -138,6 +138,24 @@ fn cached_preload_of_a_trace_file_is_reused() {
 }
 
 #[test]
+fn apps_are_measured_and_judged_through_a_rebuild() {
+    let mut run = LabProcess::start_scenario("apps", &[]);
+    let report = run.wait_for_clean_rebuild();
+    for name in ["subscriptions", "searches", "change_streams", "attachments"] {
+        let promise = report["promises"].as_array().unwrap().iter().find(|promise| promise["promise"] == name);
+        assert_eq!(promise.unwrap()["result"], "passed", "{name}");
+    }
+    for field in ["search_ms", "photo_saved_ms", "download_ms", "subscription_lag_ms", "stream_lag_ms"] {
+        let phases = report["phases"].as_array().unwrap();
+        assert!(phases.iter().any(|phase| phase[field]["count"].as_u64().unwrap() > 0), "{field}");
+    }
+    assert!(report["rebuilds"][0]["time_to_current_s"].is_number());
+    let loads = &report["subscription_loads"][0];
+    assert!(loads["time_ms"]["max"].is_number() && loads["link_bytes"]["max"].as_u64().unwrap() > 0, "{loads}");
+    assert!(fs::read_to_string(run.get_path("output/times.md")).unwrap().contains("| has current subscriptions |"));
+}
+
+#[test]
 fn shards_run_one_site_and_their_results_merge() {
     let (mut ports, hosts) = (PortAllocator::default(), tempfile::NamedTempFile::new().unwrap());
     let coordinator = ports.allocate_address(Ipv4Addr::LOCALHOST.into()).unwrap();

@@ -5,8 +5,9 @@
 
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
+use xxhash_rust::xxh3::xxh3_64;
 
-use super::response::{DeviceStatus, LogPage, ReadReply, ServerStatus, WriteReply};
+use super::response::{DeviceStatus, LogItem, LogPage, ReadReply, RecordPage, ServerStatus, WriteReply};
 use crate::workload::{Key, Operation};
 
 /// Identifies a write request within one record file.
@@ -37,6 +38,18 @@ pub enum Event {
         sent_us: u64,
         page: LogPage,
     },
+    /// The positions on a page of `GET /v1/changes` for a collection that the unfiltered feed omits.
+    UnlistedChanges {
+        positions: Vec<u64>,
+    },
+    List {
+        node: String,
+        sent_us: u64,
+        query: ListQuery,
+        page: RecordPage,
+    },
+    Stream(StreamBatch),
+    Download(Download),
     /// The first page of `GET /v1/records/{collection}/{id}/history`.
     History {
         key: Key,
@@ -77,6 +90,64 @@ pub struct WriteRequest {
     pub key: Key,
     pub op: Operation,
     pub value: Option<Box<RawValue>>,
+}
+
+/// The records of a collection whose ids start with `prefix`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct KeyPrefix {
+    pub collection: String,
+    pub prefix: String,
+}
+
+impl KeyPrefix {
+    pub fn contains_key(&self, key: &Key) -> bool {
+        key.id.starts_with(&self.prefix) && key.collection == self.collection
+    }
+
+    /// Returns the lower bound of the contained keys.
+    pub fn get_first_key(&self) -> Key {
+        Key { collection: self.collection.clone(), id: self.prefix.clone() }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ListQuery {
+    /// A page that the device takes from a subscription. `after_id` is the last id on the earlier pages.
+    Subscription { keys: KeyPrefix, after_id: Option<String> },
+    /// The first page of a confirmed query of the preload's index for the records whose field equals `text`.
+    Search { text: String },
+}
+
+/// The events that a change stream has delivered since the position `after`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StreamBatch {
+    pub node: String,
+    pub keys: KeyPrefix,
+    pub after: u64,
+    pub positions: Vec<u64>,
+    pub digest: u64,
+}
+
+impl StreamBatch {
+    pub fn new(node: String, keys: KeyPrefix, after: u64, items: &[&LogItem]) -> Self {
+        let digest = xxh3_64(&postcard::to_stdvec(items).expect("log items can be serialized"));
+        Self { node, keys, after, positions: items.iter().map(|item| item.position).collect(), digest }
+    }
+}
+
+/// A confirmed download of an attachment whose last write was saved before `sent_us`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Download {
+    pub node: String,
+    pub sent_us: u64,
+    /// The attachment's record.
+    pub key: Key,
+    pub name: String,
+    /// The XXH3 digest of the bytes of that write, or `None` if it deleted the attachment.
+    pub uploaded: Option<u64>,
+    /// `None` means "not found".
+    pub downloaded: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -68,7 +68,7 @@ fn normalize_escapes(token: &[u8]) -> Option<Vec<u8>> {
 type Members<'a> = IndexMap<String, Cow<'a, str>>;
 
 /// Returns no members for a value that is not an object.
-fn parse_members(json_text: &str) -> Members<'_> {
+pub fn parse_members(json_text: &str) -> Members<'_> {
     let members: IndexMap<String, &RawValue> = serde_json::from_str(json_text).unwrap_or_default();
     members.into_iter().map(|(name, value)| (name, Cow::Borrowed(value.get()))).collect()
 }

@@ -2,6 +2,7 @@
 //!
 //! It is written from the requirements and the user documentation, and uses no other crate of the workspace.
 
+mod catalog;
 mod event;
 mod history;
 mod json;
@@ -18,15 +19,16 @@ mod verdict;
 
 use std::path::Path;
 
-pub use event::{Consistency, Event, Fault, RequestId, WriteRequest};
+pub use catalog::{Catalog, IndexedField, Term};
+pub use event::{Consistency, Download, Event, Fault, KeyPrefix, ListQuery, RequestId, StreamBatch, WriteRequest};
 pub use json::ValueDigest;
 pub use model::{Content, RecordState};
 pub use preload::PreloadModel;
 pub use promise::{Check, Promise};
 pub use recorder::{Recorder, Shard, get_record_directory};
 pub use response::{
-    DeviceState, DeviceStatus, LogItem, LogPage, Outcome, ReadAnswer, ReadReply, ServerState, ServerStatus, Source,
-    StorageStatus, WriteReply,
+    DeviceState, DeviceStatus, ListedRecord, LogItem, LogPage, Outcome, ReadAnswer, ReadReply, RecordPage, ServerState,
+    ServerStatus, Source, StorageStatus, WriteReply, describe_attachment,
 };
 pub use verdict::{CheckReport, PromiseReport, PromiseResult, Verdict, Violation};
 

@@ -13,13 +13,14 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::catalog::Catalog;
 use super::model::RecordState;
 use super::recorder::get_record_directory;
 use super::sample::{Sample, SampledRecord};
 use crate::workload::{Key, TraceLine};
 
 const FILE_NAME: &str = "preload.bin";
-const FORMAT_VERSION: u8 = 1;
+const FORMAT_VERSION: u8 = 2;
 const COMPRESSION_LEVEL: i32 = 1;
 const PARTITION_COUNT: usize = 16;
 const TEXT_BUDGET_BYTES: usize = 512_000_000;
@@ -76,6 +77,7 @@ pub struct PreloadModel {
     last_position: u64,
     partitions: [Partition; PARTITION_COUNT],
     sample: Sample,
+    pub catalog: Catalog,
 }
 
 impl PreloadModel {
@@ -85,7 +87,13 @@ impl PreloadModel {
     }
 
     pub(super) fn with_text_budget(seed: u64, text_budget_bytes: usize) -> Self {
-        Self { seed, text_budget_bytes, last_position: 0, partitions: Default::default(), sample: Sample::default() }
+        let (partitions, sample, catalog) = Default::default();
+        Self { seed, text_budget_bytes, last_position: 0, partitions, sample, catalog }
+    }
+
+    /// Replaces the empty catalog. Call this before the first line is applied.
+    pub fn with_catalog(self, catalog: Catalog) -> Self {
+        Self { catalog, ..self }
     }
 
     /// Applies the next lines of the history, in parallel.
@@ -98,12 +106,16 @@ impl PreloadModel {
         for &(key_hash, position, line) in &writes {
             self.sample.apply_write(key_hash, position, line);
         }
-        self.partitions.par_iter_mut().enumerate().for_each(|(index, partition)| {
+        let update_partition = |(index, partition): (usize, &mut Partition)| {
             for &(key_hash, position, line) in writes.iter().filter(|write| get_partition_index(write.0) == index) {
                 partition.apply_write(key_hash, position, line);
             }
             partition.evict_text(self.text_budget_bytes / PARTITION_COUNT);
-        });
+        };
+        rayon::join(
+            || self.partitions.par_iter_mut().enumerate().for_each(update_partition),
+            || self.catalog.apply_lines(lines),
+        );
     }
 
     /// Counts a write to a reserved collection, which no request of the lab reads.
@@ -151,7 +163,7 @@ impl PreloadModel {
         let read_file = || -> Result<Self> {
             let bytes = fs::read(&path)?;
             let (&version, compressed) = bytes.split_first().context("the file is empty")?;
-            ensure!(version == FORMAT_VERSION, "format version {version} requires a newer pallas");
+            ensure!(version == FORMAT_VERSION, "format version {version} is not {FORMAT_VERSION}");
             Ok(postcard::from_bytes(&zstd::decode_all(compressed).context("the file is corrupt")?)?)
         };
         read_file().with_context(|| format!("cannot read {}", path.display()))

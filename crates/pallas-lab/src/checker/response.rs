@@ -6,6 +6,16 @@ use serde_json::value::RawValue;
 use super::json::ValueDigest;
 use crate::workload::{Key, Operation};
 
+const ATTACHMENT_COLLECTION: &str = "_attachments";
+
+/// Returns the key and the value under which the checker tracks the upload of an attachment of `record`.
+pub fn describe_attachment(record: &Key, name: &str, size: usize) -> (Key, String) {
+    (
+        Key { collection: ATTACHMENT_COLLECTION.to_owned(), id: format!("{record}/{name}") },
+        format!(r#"{{"size":{size}}}"#),
+    )
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Outcome {
@@ -136,9 +146,77 @@ impl LogItemBody<'_> {
     fn into_item(self) -> serde_json::Result<LogItem> {
         let Self { position, write_id, device, time_ms, collection, id, op, value, outcome } = self;
         let op = op.filter(|_| outcome != Outcome::Lost).map(|op| serde_json::from_str(op.get())).transpose()?;
-        let key = collection.zip(id).map(|(collection, id)| Key { collection, id });
-        let value = value.map(|value| ValueDigest::compute(value.get()));
+        let (key, value) = match (collection.as_deref(), value) {
+            (Some(ATTACHMENT_COLLECTION), Some(descriptor)) => {
+                let AttachmentBody { record, name, size } = serde_json::from_str(descriptor.get())?;
+                let (key, value) = describe_attachment(&record, &name, size);
+                (Some(key), Some(ValueDigest::compute(&value)))
+            }
+            _ => (
+                collection.zip(id).map(|(collection, id)| Key { collection, id }),
+                value.map(|value| ValueDigest::compute(value.get())),
+            ),
+        };
         Ok(LogItem { position, write_id, device, time_ms, key, op, value, outcome })
+    }
+}
+
+#[derive(Deserialize)]
+struct AttachmentBody {
+    #[serde(flatten)]
+    record: Key,
+    name: String,
+    size: usize,
+}
+
+impl LogItem {
+    /// Parses the data of a `change` event. Fails if it is not a documented one.
+    pub fn parse(data: &[u8]) -> serde_json::Result<Self> {
+        serde_json::from_slice::<LogItemBody>(data)?.into_item()
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ListedRecord {
+    pub id: String,
+    pub value: ValueDigest,
+    pub version: Option<u64>,
+}
+
+/// A page of a list of records or of an index query.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecordPage {
+    pub items: Vec<ListedRecord>,
+    pub next: Option<String>,
+    pub complete: bool,
+    pub source: Source,
+    /// The page claims to include all writes up to this position.
+    pub position: u64,
+}
+
+impl RecordPage {
+    /// Parses the body of a 200 response. Fails if it is not a documented response.
+    pub fn parse(body: &[u8]) -> serde_json::Result<Self> {
+        #[derive(Deserialize)]
+        struct RecordBody<'a> {
+            id: String,
+            #[serde(borrow)]
+            value: &'a RawValue,
+            version: Option<u64>,
+        }
+        #[derive(Deserialize)]
+        struct PageBody<'a> {
+            #[serde(borrow)]
+            items: Vec<RecordBody<'a>>,
+            next: Option<String>,
+            complete: bool,
+            source: Source,
+            position: u64,
+        }
+        let PageBody { items, next, complete, source, position } = serde_json::from_slice(body)?;
+        let reduce_item =
+            |RecordBody { id, value, version }| ListedRecord { id, value: ValueDigest::compute(value.get()), version };
+        Ok(Self { items: items.into_iter().map(reduce_item).collect(), next, complete, source, position })
     }
 }
 

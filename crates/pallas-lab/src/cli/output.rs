@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::checker::get_record_directory;
 use crate::files;
 use crate::host::SiteDirectories;
-use crate::report::{PLOT_FILE, REPORT_FILE};
+use crate::report::{PLOT_FILE, REPORT_FILE, TIMES_FILE};
 use crate::scenario::Fleet;
 use crate::shard::compute_fingerprint;
 
@@ -70,10 +70,11 @@ impl OutputDirectory {
         Ok(output)
     }
 
-    fn list_result_paths(&self) -> [PathBuf; 6] {
+    fn list_result_paths(&self) -> [PathBuf; 7] {
         let SiteDirectories { work, logs } = SiteDirectories::new(&self.path);
-        let [sites, report, plot] = [SITES_DIRECTORY, REPORT_FILE, PLOT_FILE].map(|name| self.path.join(name));
-        [work, logs, get_record_directory(&self.path), sites, report, plot]
+        let [sites, report, plot, times] =
+            [SITES_DIRECTORY, REPORT_FILE, PLOT_FILE, TIMES_FILE].map(|name| self.path.join(name));
+        [work, logs, get_record_directory(&self.path), sites, report, plot, times]
     }
 
     pub fn remove_earlier_results(&self) -> Result<()> {

@@ -14,7 +14,7 @@ use super::{OutputFormat, require_no_violations};
 use crate::checker::{Verdict, check_run, get_record_directory};
 use crate::files;
 use crate::host::SiteDirectories;
-use crate::report::{FleetReport, PLOT_FILE, REPORT_FILE};
+use crate::report::{FleetReport, PLOT_FILE, REPORT_FILE, TIMES_FILE};
 
 #[derive(Args)]
 pub struct CheckArguments {
@@ -95,6 +95,7 @@ fn append_results(source: &Path, destination: &Path) -> Result<()> {
         get_record_directory(source),
         source.join(REPORT_FILE),
         source.join(PLOT_FILE),
+        source.join(TIMES_FILE),
     ];
     for (path, _) in roots.iter().flat_map(|root| files::list_files(root)) {
         let target = destination.join(path.strip_prefix(source)?);

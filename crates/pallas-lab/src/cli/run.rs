@@ -62,6 +62,9 @@ pub struct RunArguments {
     /// Start live load at this UTC time, such as 2027-01-08T09:30:00Z, so that all sites start together
     #[arg(long, value_name = "TIME")]
     start_at: Option<humantime::Timestamp>,
+    /// End live load at this UTC time, if the scenario's duration has not ended it earlier
+    #[arg(long, value_name = "TIME")]
+    end_at: Option<humantime::Timestamp>,
     #[command(flatten)]
     format: OutputFormat,
 }
@@ -134,6 +137,7 @@ impl RunArguments {
             preload_cache: self.preload_cache.clone(),
             coordination: address.map(|address| Coordination { address, host_count: shards.len(), fingerprint }),
             start_time: self.start_at.map(Into::into),
+            end_time: self.end_at.map(Into::into),
             keep_data: self.keep_data,
         };
         let report = run_async(COORDINATOR_THREADS, run_site(spec, &options, Arc::new(LogObserver::default())))?;

@@ -21,7 +21,7 @@ use crate::files;
 use crate::scenario::Scenario;
 pub use directories::SiteDirectories;
 use process::ProcessGroup;
-pub use resources::HostLoad;
+pub use resources::{HostLoad, ProcessTimes};
 pub use shim::{DiskFault, Shim};
 pub use step::{HostEvent, HttpEndpoint, Launch, NodeAction, NodeAddresses, NodeId, Step};
 use supervisor::Supervisor;

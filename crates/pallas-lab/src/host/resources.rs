@@ -1,6 +1,7 @@
 //! Reads the resource use of the machine and of its processes from `/proc`. Without `/proc`, there are no samples.
 
 use std::fs;
+use std::time::Instant;
 
 use serde::{Deserialize, Serialize};
 
@@ -54,8 +55,45 @@ pub fn read_process_memory(process_id: u32) -> Option<ProcessMemory> {
     })
 }
 
+/// The use of time by one process since its start.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct ProcessTimes {
+    pub elapsed_ms: u64,
+    pub cpu_ms: u64,
+    /// An estimate from samples: the time in which a thread was in uninterruptible sleep, as for disk I/O.
+    pub disk_ms: u64,
+}
+
+impl ProcessTimes {
+    /// Adds the time since the previous sample of the process that was started at `start`.
+    pub fn add_sample(&mut self, process_id: u32, start: Instant) {
+        let elapsed_ms = start.elapsed().as_millis() as u64;
+        if has_blocked_thread(process_id) {
+            self.disk_ms += elapsed_ms - self.elapsed_ms;
+        }
+        (self.elapsed_ms, self.cpu_ms) = (elapsed_ms, read_process_cpu_ms(process_id).unwrap_or(self.cpu_ms));
+    }
+
+    /// Adds the time between two samples. It is zero if a new process has started in between.
+    pub fn add_interval(&mut self, start: Self, end: Self) {
+        if end.elapsed_ms > start.elapsed_ms {
+            self.elapsed_ms += end.elapsed_ms - start.elapsed_ms;
+            self.cpu_ms += end.cpu_ms.saturating_sub(start.cpu_ms);
+            self.disk_ms += end.disk_ms.saturating_sub(start.disk_ms);
+        }
+    }
+}
+
+fn has_blocked_thread(process_id: u32) -> bool {
+    let mut threads = fs::read_dir(format!("/proc/{process_id}/task")).into_iter().flatten().flatten();
+    threads.any(|thread| {
+        let statistics = fs::read_to_string(thread.path().join("stat")).unwrap_or_default();
+        statistics.rsplit_once(") ").is_some_and(|(_, fields)| fields.starts_with('D'))
+    })
+}
+
 /// Returns the user and system time of all threads of a process, ended ones included.
-pub fn read_process_cpu_ms(process_id: u32) -> Option<u64> {
+fn read_process_cpu_ms(process_id: u32) -> Option<u64> {
     /// Linux reports times in units of 1/100 s on all common architectures.
     const MILLISECONDS_PER_TICK: u64 = 10;
     let statistics = fs::read_to_string(format!("/proc/{process_id}/stat")).ok()?;

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 
-use super::resources::HostLoad;
+use super::resources::{HostLoad, ProcessTimes};
 use crate::scenario::DEVICE_NAME_PREFIX;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -104,7 +104,10 @@ pub enum HostEvent {
     ServerUsage {
         server: usize,
         peak_rss_bytes: u64,
-        cpu_ms: u64,
+    },
+    Times {
+        node: NodeId,
+        times: ProcessTimes,
     },
     StorageUse {
         device: usize,

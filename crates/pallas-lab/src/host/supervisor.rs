@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 
-use super::resources::{LoadSampler, read_process_cpu_ms, read_process_memory};
+use super::resources::{LoadSampler, ProcessTimes, read_process_memory};
 use super::shim::DiskFault;
 use super::{
     HostConfig, HostEvent, HttpEndpoint, Launch, NodeAction, NodeAddresses, NodeId, Step, TOKEN_FILE, corruption,
@@ -22,8 +22,10 @@ const LISTENER_POLL_PERIOD: Duration = Duration::from_millis(20);
 
 type Monitor = fn(&mut Supervisor);
 
-const MONITORS: [(Duration, Monitor); 5] = [
+const MONITORS: [(Duration, Monitor); 7] = [
     (LISTENER_POLL_PERIOD, Supervisor::detect_listeners),
+    (Duration::from_millis(100), |supervisor| supervisor.report_times(|node| matches!(node, NodeId::Server(_)))),
+    (Duration::from_secs(2), |supervisor| supervisor.report_times(|node| matches!(node, NodeId::Device(_)))),
     (Duration::from_millis(250), Supervisor::enforce_server_memory),
     (Duration::from_millis(500), Supervisor::detect_crashes),
     (Duration::from_secs(1), Supervisor::report_load),
@@ -34,6 +36,8 @@ struct NodeProcess {
     child: Child,
     launch: Launch,
     is_listening: bool,
+    start: Instant,
+    times: ProcessTimes,
 }
 
 impl Drop for NodeProcess {
@@ -114,7 +118,8 @@ impl Supervisor {
         // The link emulator must know a server before its first beacon.
         (self.emit_event)(HostEvent::Started { node, addresses });
         let child = self.config.spawn_node(node, launch, credential, addresses)?;
-        self.processes.insert(node, NodeProcess { child, launch, is_listening: false });
+        let (start, times) = (Instant::now(), ProcessTimes::default());
+        self.processes.insert(node, NodeProcess { child, launch, is_listening: false, start, times });
         Ok(())
     }
 
@@ -174,19 +179,27 @@ impl Supervisor {
         (self.emit_event)(HostEvent::Crashed { node, reason: format!("{cause}; see {}", log_path.display()) });
     }
 
-    /// Reports each server's peak memory and CPU time, and kills one above the scenario's limit as the kernel would.
+    /// Reports each server's peak memory, and kills one above the scenario's limit as the kernel would.
     fn enforce_server_memory(&mut self) {
         for node in self.list_running_nodes() {
             let NodeId::Server(server) = node else { continue };
             let NodeProcess { child, launch, .. } = &self.processes[&node];
             let Some(memory) = read_process_memory(child.id()) else { continue };
-            let cpu_ms = read_process_cpu_ms(child.id()).unwrap_or_default();
-            (self.emit_event)(HostEvent::ServerUsage { server, peak_rss_bytes: memory.peak_resident_bytes, cpu_ms });
+            (self.emit_event)(HostEvent::ServerUsage { server, peak_rss_bytes: memory.peak_resident_bytes });
             if let Some(limit) = self.config.scenario.server.memory
                 && launch.is_live
                 && memory.anonymous_bytes > limit.0
             {
                 self.report_crash(node, format!("exceeded server.memory with {} bytes", memory.anonymous_bytes));
+            }
+        }
+    }
+
+    fn report_times(&mut self, is_selected: fn(NodeId) -> bool) {
+        for (&node, process) in &mut self.processes {
+            if process.launch.is_live && is_selected(node) {
+                process.times.add_sample(process.child.id(), process.start);
+                (self.emit_event)(HostEvent::Times { node, times: process.times });
             }
         }
     }

@@ -5,11 +5,13 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use tokio::sync::watch;
 
 use super::latency::RequestClass;
-use super::{Load, LoadSettings};
+use super::photos::{Photo, draw_photo_size};
+use super::{FollowerKind, Load, LoadSettings, api};
 use crate::checker::Consistency;
 use crate::scenario::PowerState;
 use crate::site::Device;
@@ -77,11 +79,65 @@ impl Load {
             if let Some((reader, record)) = reader.zip(record)
                 && let Some(device) = self.choose_device(reader.device, Device::is_connected, &mut arrivals.rng)
             {
-                let measurement =
-                    self.latencies.lock().begin_request(RequestClass::Read, device.get_settings().group, scheduled);
+                let measurement = self.begin_measurement(RequestClass::Read, &device, scheduled);
                 self.spawn_read(device, record.key, Consistency::Confirmed, Some(measurement));
             }
         }
+    }
+
+    pub(super) async fn generate_searches(self: Arc<Self>, texts: Vec<Arc<str>>) {
+        let mut arrivals = Arrivals::new(&self, self.derive_seed("searches"), |settings| settings.searches_per_second);
+        loop {
+            let scheduled = arrivals.wait_for_next(&self).await;
+            let Some(text) = texts.choose(&mut arrivals.rng).cloned() else {
+                return self.site.add_warning("the history has no indexed text, so there are no searches".to_owned());
+            };
+            let reader = self.read_targets.lock().draw_target(&mut arrivals.rng).map(|target| target.device);
+            if let Some(device) =
+                reader.and_then(|reader| self.choose_device(reader, Device::is_connected, &mut arrivals.rng))
+            {
+                let (site, measurement) =
+                    (self.site.clone(), self.begin_measurement(RequestClass::Search, &device, scheduled));
+                self.spawn_request(Some(measurement), async move { api::search_records(&site, &device, &text).await });
+            }
+        }
+    }
+
+    /// The author of a sampled write attaches each photo to that write's record.
+    pub(super) async fn generate_photos(self: Arc<Self>) {
+        let mut arrivals = Arrivals::new(&self, self.derive_seed("photos"), |settings| settings.photos_per_second);
+        loop {
+            let (scheduled, rng) = (arrivals.wait_for_next(&self).await, &mut arrivals.rng);
+            let target = self.read_targets.lock().draw_target(rng).cloned();
+            if let Some(target) = target
+                && let Some(device) = self.choose_device(target.device, |device| device.node.is_listening(), rng)
+            {
+                let size = draw_photo_size(self.site.spec.scenario.workload.get_mean_photo_bytes(), rng);
+                let photo = Photo { key: target.key, size, seed: rng.random() };
+                self.queue_write(&device, photo.create_line(), Some(photo), Some(scheduled));
+            }
+        }
+    }
+
+    pub(super) async fn generate_subscription_samples(self: Arc<Self>) {
+        let mut arrivals = Arrivals::new(&self, self.derive_seed("samples"), |settings| settings.samples_per_second);
+        loop {
+            arrivals.wait_for_next(&self).await;
+            let follower = self.list_followers(FollowerKind::Subscription).choose(&mut arrivals.rng).cloned();
+            if let Some(follower) =
+                follower.filter(|follower| follower.is_loaded() && follower.device.node.is_listening())
+            {
+                let (site, prefix) = (self.site.clone(), follower.draw_sample_prefix(&mut arrivals.rng));
+                self.spawn_request(None, async move {
+                    follower.record_sample(&site, prefix).await;
+                    true
+                });
+            }
+        }
+    }
+
+    fn derive_seed(&self, purpose: &str) -> u64 {
+        xxhash_rust::xxh3::xxh3_64_with_seed(purpose.as_bytes(), self.site.spec.seed)
     }
 
     /// Maps a device number of the trace to a device that carries load. If that one is not eligible, a random other

@@ -8,8 +8,9 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use super::Load;
-use super::api::{create_wait_request, create_write_request};
+use super::api::{create_upload_request, create_wait_request, create_write_request};
 use super::latency::Measurement;
+use super::photos::Photo;
 use crate::checker::{Consistency, Event, RequestId, WriteReply};
 use crate::site::{Device, RequestError};
 use crate::workload::{Key, TraceLine};
@@ -39,7 +40,9 @@ struct ClientState {
 
 struct ScheduledWrite {
     index: u64,
+    /// The record, also for a photo.
     key: Key,
+    photo: Option<Photo>,
     measurement: Option<Measurement>,
 }
 
@@ -48,14 +51,18 @@ impl Client {
         Self { device, state: Mutex::default(), write_queued: Notify::new(), write_accepted: Notify::new() }
     }
 
-    pub(super) fn queue_write(&self, line: TraceLine<'static>, measurement: Option<Measurement>) {
-        let value_bytes = line.get_value_text().map_or(0, str::len) as u64;
-        self.device.largest_write_bytes.fetch_max(value_bytes, std::sync::atomic::Ordering::Relaxed);
+    /// Queues `line`, or else the upload of the `photo` that it stands for.
+    pub(super) fn queue_write(&self, line: TraceLine<'static>, photo: Option<Photo>, measurement: Option<Measurement>) {
+        let (key, value_bytes) = match &photo {
+            Some(photo) => (photo.key.clone(), photo.size),
+            None => (line.to_key(), line.get_value_text().map_or(0, str::len)),
+        };
+        self.device.largest_write_bytes.fetch_max(value_bytes as u64, std::sync::atomic::Ordering::Relaxed);
         let mut state = self.state.lock();
         let index = state.scheduled_count;
         state.scheduled_count += 1;
         state.unsettled.insert(index);
-        state.queued.push_back((ScheduledWrite { index, key: line.to_key(), measurement }, line));
+        state.queued.push_back((ScheduledWrite { index, key, photo, measurement }, line));
         self.write_queued.notify_one();
     }
 
@@ -91,8 +98,8 @@ impl Client {
         loop {
             let (write, line) = self.wait_for_item(&self.write_queued, |state| &mut state.queued).await;
             load.counters.lock().sent_writes += 1;
-            let (request, http_request) =
-                (site.recorder.record_write(&node.name, &node.credential_name, &line), create_write_request(&line));
+            let http_request = write.photo.as_ref().map_or_else(|| create_write_request(&line), create_upload_request);
+            let request = site.recorder.record_write(&node.name, &node.credential_name, &line);
             let response = loop {
                 match site.send_request(node, &http_request).await {
                     Err(RequestError::NotSent) => tokio::time::sleep(RETRY_DELAY).await,
@@ -134,10 +141,17 @@ impl Client {
     }
 
     /// Ends the tracking of a write. Without a `reply` its result is unknown, and it is not sent again.
-    fn settle_write(&self, load: &Load, write: ScheduledWrite, request: RequestId, reply: Option<WriteReply>) {
+    fn settle_write(&self, load: &Arc<Load>, write: ScheduledWrite, request: RequestId, reply: Option<WriteReply>) {
         let is_saved = matches!(reply, Some(WriteReply::Saved { .. }));
-        if let Some(reply) = reply {
+        if let Some(reply) = reply.clone() {
             load.site.recorder.record(Event::WriteReply { request, reply });
+        }
+        if let Some(WriteReply::Saved { position, outcome, .. }) = reply {
+            match &write.photo {
+                Some(photo) if outcome.is_effective() => load.add_saved_photo(&self.device, photo),
+                Some(_) => {}
+                None => load.announce_change(&write.key, position, outcome),
+            }
         }
         let mut state = self.state.lock();
         state.unsettled.remove(&write.index);

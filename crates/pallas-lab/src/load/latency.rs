@@ -12,13 +12,25 @@ const WRITE_SIZE_LIMITS: [usize; 4] = [500, 4_000, 100_000, 16 << 20];
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum RequestClass {
     Read,
-    Write { max_value_bytes: usize },
+    Write {
+        max_value_bytes: usize,
+    },
+    Search,
+    Photo,
+    Download,
+    /// The way of one saved change to one subscription.
+    SubscriptionChange,
+    StreamChange,
 }
 
 impl RequestClass {
     pub fn from_value_size(bytes: usize) -> Self {
         let limit = WRITE_SIZE_LIMITS.into_iter().find(|limit| bytes <= *limit);
         Self::Write { max_value_bytes: limit.unwrap_or(usize::MAX) }
+    }
+
+    fn is_write(self) -> bool {
+        matches!(self, Self::Write { .. })
     }
 }
 
@@ -51,11 +63,22 @@ pub struct PhaseReport {
     pub start_s: f64,
     pub time_to_saved_ms: Percentiles,
     pub read_ms: Percentiles,
+    #[serde(flatten)]
+    pub app: AppLatencies,
     /// The longest time in which no write was saved, of those that ended in this phase.
     pub longest_pause_ms: u128,
     pub time_to_saved_ms_by_size: Vec<SizeReport>,
     pub time_to_saved_ms_by_group: BTreeMap<String, Percentiles>,
     pub read_ms_by_group: BTreeMap<String, Percentiles>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct AppLatencies {
+    pub search_ms: Percentiles,
+    pub photo_saved_ms: Percentiles,
+    pub download_ms: Percentiles,
+    pub subscription_lag_ms: Percentiles,
+    pub stream_lag_ms: Percentiles,
 }
 
 #[derive(Debug, Serialize)]
@@ -104,7 +127,7 @@ impl Latencies {
         let histogram = self.phases[phase_index].histograms.entry((class, group_index)).or_default();
         histogram.infinite_count -= 1;
         histogram.record_duration(scheduled.elapsed());
-        if class != RequestClass::Read
+        if class.is_write()
             && let Some(previous_save_time) = self.last_save_time.replace(Instant::now())
             && let Some(phase) = self.phases.last_mut()
         {
@@ -119,31 +142,36 @@ impl Latencies {
 
 impl Phase {
     fn build_report(&self, group_names: &[&str]) -> PhaseReport {
-        let get_total = |is_read| {
-            let total = self.aggregate_percentiles(|class, _| ((class == RequestClass::Read) == is_read).then_some(()));
-            total.into_values().next().unwrap_or_else(|| Histogram::default().compute_percentiles())
+        let get_total = |is_included: fn(RequestClass) -> bool| {
+            let total = self.aggregate_percentiles(|class, _| is_included(class).then_some(()));
+            total.into_values().next().unwrap_or_default()
         };
-        let get_groups = |is_read| {
-            self.aggregate_percentiles(|class, index| {
-                ((class == RequestClass::Read) == is_read).then(|| group_names[index].to_owned())
-            })
+        let get_groups = |is_included: fn(RequestClass) -> bool| {
+            self.aggregate_percentiles(|class, index| is_included(class).then(|| group_names[index].to_owned()))
         };
         let sizes = self.aggregate_percentiles(|class, _| match class {
-            RequestClass::Read => None,
             RequestClass::Write { max_value_bytes } => Some(max_value_bytes),
+            _ => None,
         });
         PhaseReport {
             name: self.name.clone(),
             start_s: self.start.as_secs_f64(),
-            time_to_saved_ms: get_total(false),
-            read_ms: get_total(true),
+            time_to_saved_ms: get_total(RequestClass::is_write),
+            read_ms: get_total(|class| class == RequestClass::Read),
+            app: AppLatencies {
+                search_ms: get_total(|class| class == RequestClass::Search),
+                photo_saved_ms: get_total(|class| class == RequestClass::Photo),
+                download_ms: get_total(|class| class == RequestClass::Download),
+                subscription_lag_ms: get_total(|class| class == RequestClass::SubscriptionChange),
+                stream_lag_ms: get_total(|class| class == RequestClass::StreamChange),
+            },
             longest_pause_ms: self.longest_pause.as_millis(),
             time_to_saved_ms_by_size: sizes
                 .into_iter()
                 .map(|(max_value_bytes, percentiles)| SizeReport { max_value_bytes, percentiles })
                 .collect(),
-            time_to_saved_ms_by_group: get_groups(false),
-            read_ms_by_group: get_groups(true),
+            time_to_saved_ms_by_group: get_groups(RequestClass::is_write),
+            read_ms_by_group: get_groups(|class| class == RequestClass::Read),
         }
     }
 

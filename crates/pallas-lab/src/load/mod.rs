@@ -3,14 +3,16 @@
 pub mod api;
 mod arrivals;
 mod client;
+mod followers;
 mod latency;
+mod photos;
 mod source;
 
 use std::sync::Arc;
 use std::time::Instant;
 
 use anyhow::Result;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use tokio::sync::{Semaphore, watch};
@@ -21,8 +23,11 @@ use crate::site::{Device, Node, Site};
 use crate::statistics::{Histogram, LoadCounters};
 use crate::workload::{Key, TraceLine};
 pub use client::Client;
-pub use latency::PhaseReport;
+pub use followers::{Follower, FollowerKind, MAX_CURRENT_LAG};
+pub use latency::{AppLatencies, PhaseReport};
 use latency::{Latencies, Measurement, RequestClass};
+use photos::Photo;
+pub use photos::{SavedAttachment, draw_photo_size};
 pub use source::{HistorySample, LiveTrace};
 use source::{ReadTargets, create_random_write};
 
@@ -31,11 +36,16 @@ const MAX_READS_IN_FLIGHT: usize = 4000;
 /// The limit on writes that wait in the lab for their device to accept earlier ones.
 const MAX_UNSENT_WRITES: u64 = 500_000;
 const PROBE_BYTES: usize = 32;
+/// The pages a second, over all subscriptions, that are recorded for the checker.
+const SUBSCRIPTION_SAMPLES_PER_SECOND: f64 = 10.0;
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct LoadSettings {
     pub writes_per_second: f64,
     pub reads_per_second: f64,
+    searches_per_second: f64,
+    photos_per_second: f64,
+    samples_per_second: f64,
     /// The numbers of the devices that carry the load.
     pub devices: Arc<[usize]>,
 }
@@ -47,6 +57,10 @@ pub struct Load {
     pub counters: Mutex<LoadCounters>,
     /// How long after its scheduled time each request was issued.
     pub schedule_lag: Mutex<Histogram>,
+    pub saved_photos: Mutex<Vec<SavedAttachment>>,
+    /// The position after which change streams start.
+    preload_position: u64,
+    followers: RwLock<Vec<Arc<Follower>>>,
     /// Indexed by device number.
     clients: Mutex<Vec<Arc<Client>>>,
     trace: LiveTrace,
@@ -58,34 +72,51 @@ pub struct Load {
 }
 
 impl Load {
-    /// Starts the load at the scenario's rates. This moment is the origin of the scenario's times.
-    pub fn start(site: &Arc<Site>, trace: LiveTrace, history: HistorySample) -> Arc<Self> {
+    pub fn new(site: &Arc<Site>, trace: LiveTrace, history: HistorySample, preload_position: u64) -> Arc<Self> {
         let scenario = &site.spec.scenario;
-        let load = Arc::new(Self {
+        Arc::new(Self {
             site: site.clone(),
             settings: watch::Sender::new(LoadSettings {
                 writes_per_second: scenario.workload.writes_per_second,
                 reads_per_second: scenario.workload.reads_per_second,
+                searches_per_second: scenario.workload.searches_per_second,
+                photos_per_second: scenario.workload.photos_per_second,
+                samples_per_second: SUBSCRIPTION_SAMPLES_PER_SECOND,
                 devices: (0..scenario.count_devices()).collect(),
             }),
             latencies: Mutex::default(),
             counters: Mutex::default(),
             schedule_lag: Mutex::default(),
+            saved_photos: Mutex::default(),
+            preload_position,
+            followers: RwLock::default(),
             clients: Mutex::default(),
             trace,
             backlog_lock: tokio::sync::Mutex::default(),
             read_targets: Mutex::new(ReadTargets::new(history)),
             read_permits: Arc::new(Semaphore::new(MAX_READS_IN_FLIGHT)),
             rng: Mutex::new(SmallRng::seed_from_u64(site.spec.seed)),
-        });
-        site.load_start.set(Instant::now()).expect("a site has one load");
-        site.tasks.spawn_fallible_task(load.clone().generate_writes());
-        site.spawn_task(load.clone().generate_reads());
-        load
+        })
     }
 
+    /// Starts the load at the scenario's rates. This moment is the origin of the scenario's times.
+    pub fn start_arrivals(self: &Arc<Self>, search_texts: Vec<Arc<str>>) {
+        let site = &self.site;
+        site.load_start.set(Instant::now()).expect("a site has one load");
+        site.tasks.spawn_fallible_task(self.clone().generate_writes());
+        site.spawn_task(self.clone().generate_reads());
+        site.spawn_task(self.clone().generate_searches(search_texts));
+        site.spawn_task(self.clone().generate_photos());
+        site.spawn_task(self.clone().generate_subscription_samples());
+        site.spawn_task(self.clone().end_interrupted_measurements());
+    }
+
+    /// Also ends the measurement of each follower's lag.
     pub fn stop_arrivals(&self) {
-        self.settings.send_modify(|settings| (settings.writes_per_second, settings.reads_per_second) = (0.0, 0.0));
+        self.settings.send_modify(|settings| {
+            *settings = LoadSettings { devices: settings.devices.clone(), ..Default::default() }
+        });
+        self.followers.read().iter().for_each(|follower| follower.end_measurements(self));
     }
 
     /// Returns the client of device `number`. Clients start on first use, because clones appear during the run.
@@ -125,12 +156,26 @@ impl Load {
         Ok(line)
     }
 
-    /// Queues `line` on `device`. Its latency counts from `scheduled`, if that is given and the device is connected.
     fn submit_write(self: &Arc<Self>, device: &Device, line: TraceLine<'static>, scheduled: Option<Instant>) {
-        let class = RequestClass::from_value_size(line.get_value_text().map_or(0, str::len));
+        self.read_targets.lock().add_live_write(&line);
+        self.queue_write(device, line, None, scheduled);
+    }
+
+    /// Queues `line`, or the `photo` that it stands for, on `device`. Its latency counts from `scheduled`, if that is
+    /// given and the device is connected.
+    fn queue_write(
+        self: &Arc<Self>,
+        device: &Device,
+        line: TraceLine<'static>,
+        photo: Option<Photo>,
+        scheduled: Option<Instant>,
+    ) {
+        let class = match photo {
+            Some(_) => RequestClass::Photo,
+            None => RequestClass::from_value_size(line.get_value_text().map_or(0, str::len)),
+        };
         let scheduled = scheduled.filter(|_| device.is_connected());
-        let group_index = device.get_settings().group;
-        let measurement = scheduled.map(|scheduled| self.latencies.lock().begin_request(class, group_index, scheduled));
+        let measurement = scheduled.map(|scheduled| self.begin_measurement(class, device, scheduled));
         let mut counters = self.counters.lock();
         if counters.scheduled_writes - counters.sent_writes >= MAX_UNSENT_WRITES {
             counters.dropped_requests += 1;
@@ -138,8 +183,7 @@ impl Load {
         }
         counters.scheduled_writes += 1;
         drop(counters);
-        self.read_targets.lock().add_live_write(&line);
-        self.get_client(device.number).queue_write(line, measurement);
+        self.get_client(device.number).queue_write(line, photo, measurement);
     }
 
     /// Sends a small write that tests whether `device` can get a write saved.
@@ -174,18 +218,35 @@ impl Load {
         consistency: Consistency,
         measurement: Option<Measurement>,
     ) {
+        let load = self.clone();
+        self.spawn_request(measurement, async move {
+            let is_answered = api::read_record(&load.site, &device, key, consistency).await;
+            load.counters.lock().answered_reads += u64::from(is_answered);
+            is_answered
+        });
+    }
+
+    /// Runs a read of any kind, which returns whether it was answered.
+    fn spawn_request(
+        self: &Arc<Self>,
+        measurement: Option<Measurement>,
+        request: impl Future<Output = bool> + Send + 'static,
+    ) {
         let Ok(permit) = self.read_permits.clone().try_acquire_owned() else {
             self.counters.lock().dropped_requests += 1;
             return;
         };
         let load = self.clone();
         self.site.spawn_task(async move {
-            if api::read_record(&load.site, &device, key, consistency).await {
-                load.counters.lock().answered_reads += 1;
+            if request.await {
                 load.finish_measurement(measurement);
             }
             drop(permit);
         });
+    }
+
+    fn begin_measurement(&self, class: RequestClass, device: &Device, scheduled: Instant) -> Measurement {
+        self.latencies.lock().begin_request(class, device.get_settings().group, scheduled)
     }
 
     fn finish_measurement(&self, measurement: Option<Measurement>) {

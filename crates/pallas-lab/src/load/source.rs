@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use anyhow::Result;
 use rand::Rng;
@@ -10,6 +11,7 @@ use rand::seq::IndexedRandom;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, mpsc};
 
+use crate::checker::{Catalog, Term};
 use crate::polling::wait_until;
 use crate::workload::{Key, Operation, TraceLine, TraceReader};
 
@@ -83,6 +85,12 @@ impl HistorySample {
         } else if let Some(slot) = self.targets.get_mut(rng.random_range(0..self.write_count)) {
             *slot = line.into();
         }
+    }
+
+    /// Returns the indexed texts of the sampled writes' records, which therefore have the skew of the writes.
+    pub fn list_indexed_texts(&self, catalog: &Catalog) -> Vec<Arc<str>> {
+        let terms = self.targets.iter().map(|Target { key, .. }| catalog.get_term(&key.collection, &key.id));
+        terms.filter_map(|term| if let Term::Text(text) = term { Some(text) } else { None }).collect()
     }
 
     /// Returns the key of every preloaded write if the history is no larger than the sample, and otherwise none.

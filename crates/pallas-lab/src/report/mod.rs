@@ -4,19 +4,21 @@ mod bottleneck;
 mod device_costs;
 mod fleet;
 mod plot;
+mod subscription_loads;
 mod summary;
+mod time_breakdown;
 
 use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 
 use crate::checker::Verdict;
 use crate::link::LinkCounters;
-use crate::load::{Load, PhaseReport};
+use crate::load::{AppLatencies, Load, PhaseReport};
 use crate::site::{EpochStart, LinkSample, Site};
 use crate::statistics::{LoadCounters, Percentiles};
 use bottleneck::HostReport;
@@ -24,8 +26,12 @@ pub use device_costs::DeviceCounters;
 use device_costs::RoleCosts;
 pub use fleet::FleetReport;
 pub use plot::PLOT_FILE;
+use subscription_loads::SubscriptionLoadReport;
+pub use subscription_loads::SubscriptionLoads;
+pub use time_breakdown::{DeviceRecord, LinkCapacity, ProfileSample, RebuildProfile, TimeBreakdown};
 
 pub const REPORT_FILE: &str = "report.json";
+pub const TIMES_FILE: &str = "times.md";
 const FORMAT_VERSION: u32 = 1;
 
 #[derive(Serialize)]
@@ -45,6 +51,10 @@ pub struct Measurements {
     pub rebuilds: Vec<RebuildReport>,
     time_to_saved_ms: Percentiles,
     read_ms: Percentiles,
+    #[serde(flatten)]
+    app: AppLatencies,
+    pub subscription_loads: Vec<SubscriptionLoadReport>,
+    pub time_breakdowns: Vec<TimeBreakdown>,
     pub preloaded_writes: u64,
     preload_s: f64,
     live_s: f64,
@@ -113,6 +123,12 @@ impl SiteReport {
 }
 
 impl Measurements {
+    /// Writes [`TIMES_FILE`].
+    pub fn write_times(&self, output_directory: &Path) -> Result<()> {
+        let path = output_directory.join(TIMES_FILE);
+        std::fs::write(&path, self.to_string()).with_context(|| format!("cannot write {}", path.display()))
+    }
+
     pub fn collect(
         load: &Load,
         preload: PreloadReport,
@@ -128,6 +144,9 @@ impl Measurements {
             rebuilds,
             time_to_saved_ms: phases[0].time_to_saved_ms,
             read_ms: phases[0].read_ms,
+            app: phases[0].app,
+            subscription_loads: Vec::new(),
+            time_breakdowns: Vec::new(),
             preloaded_writes: preload.write_count,
             preload_s: preload.duration.as_secs_f64(),
             live_s: site.get_live_time().as_secs_f64(),
@@ -183,6 +202,8 @@ pub struct RebuildReport {
     pub time_to_attachments_read_s: Option<f64>,
     /// When the server served and had no attachment left to copy.
     pub time_to_complete_copy_s: Option<f64>,
+    /// When 95% of the subscriptions were within 5 s of the saved writes, and stayed so through the drain.
+    pub time_to_current_s: Option<f64>,
     /// The longest time in which no write was saved, from serving to the end of the drain or of the run.
     pub longest_pause_ms: Option<u64>,
     /// Counts from serving.

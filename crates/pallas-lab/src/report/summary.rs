@@ -2,7 +2,8 @@
 
 use std::fmt::{self, Display, Formatter};
 
-use super::{RebuildReport, SiteReport};
+use super::{Measurements, RebuildReport, SiteReport};
+use crate::load::PhaseReport;
 use crate::progress::format_bytes;
 use crate::statistics::Percentiles;
 
@@ -12,19 +13,43 @@ impl Display for SiteReport {
     fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
         let measurements = &self.measurements;
         writeln!(formatter, "{}", self.verdict)?;
+        writeln!(formatter, "{measurements}")?;
         write_rebuild_table(formatter, &measurements.rebuilds)?;
-        writeln!(formatter, "Time to saved:  {}", measurements.time_to_saved_ms)?;
-        writeln!(formatter, "Confirmed read: {}", measurements.read_ms)?;
         self.warnings.iter().try_for_each(|warning| writeln!(formatter, "Warning: {warning}"))?;
         write_bottlenecks(formatter, &measurements.host.bottleneck_reasons)
     }
 }
 
-impl Display for Percentiles {
+/// Markdown.
+impl Display for Measurements {
     fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
-        let [p50, p99] = [self.p50, self.p99].map(|value| format_time(value, "ms"));
-        write!(formatter, "p50 {p50}, p99 {p99} ({} requests, {} unfinished)", self.count, self.unfinished)
+        self.time_breakdowns.iter().try_for_each(|breakdown| writeln!(formatter, "{breakdown}"))?;
+        writeln!(formatter, "### Requests\n\n| Request | Count | p50 | p99 | Unfinished |\n|---|--:|--:|--:|--:|")?;
+        let PhaseReport { time_to_saved_ms, read_ms, app, .. } = &self.phases[0];
+        for (name, percentiles) in [
+            ("Time to saved", time_to_saved_ms),
+            ("Confirmed read", read_ms),
+            ("Search", &app.search_ms),
+            ("Photo, until saved", &app.photo_saved_ms),
+            ("Download of a photo", &app.download_ms),
+            ("Lag of a subscription", &app.subscription_lag_ms),
+            ("Lag of a change stream", &app.stream_lag_ms),
+        ] {
+            write_percentiles(formatter, name, percentiles)?;
+        }
+        for loads in &self.subscription_loads {
+            let [link, cache] = [&loads.link_bytes, &loads.cache_bytes].map(|bytes| format_bytes(bytes.median));
+            let name = format!("First load at {:.0} s: {link} on the link, {cache} on the device", loads.start_s);
+            write_percentiles(formatter, &name, &loads.time_ms)?;
+        }
+        writeln!(formatter, "\nAll but first loads are from before the first event.")
     }
+}
+
+fn write_percentiles(formatter: &mut Formatter<'_>, name: &str, percentiles: &Percentiles) -> fmt::Result {
+    let Percentiles { p50, p99, count, unfinished, .. } = *percentiles;
+    let [p50, p99] = [p50, p99].map(|value| format_time(value, "ms"));
+    if count == 0 { Ok(()) } else { writeln!(formatter, "| {name} | {count} | {p50} | {p99} | {unfinished} |") }
 }
 
 pub(super) fn write_bottlenecks(formatter: &mut Formatter<'_>, reasons: &[String]) -> fmt::Result {
@@ -56,6 +81,6 @@ fn write_row(
     writeln!(formatter)
 }
 
-fn format_time(value: Option<f64>, unit: &str) -> String {
+pub(super) fn format_time(value: Option<f64>, unit: &str) -> String {
     value.map_or(NEVER_REACHED.to_owned(), |value| format!("{value:.1} {unit}"))
 }

@@ -6,7 +6,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, stream};
+use rand::seq::IndexedRandom;
+use serde::Deserialize;
 
+use super::attachments::download_attachments;
 use super::device_choice::choose_connected_device;
 use super::live::LiveRun;
 use super::rebuild::read_confirmed_keys;
@@ -24,6 +27,20 @@ const CONCURRENT_HISTORY_READS: usize = 16;
 const CHANGES_PER_PAGE: usize = 1000;
 const HISTORY_ITEMS_PER_PAGE: usize = 100;
 const MAX_NAMED_DEVICES: usize = 5;
+const MAX_AUDITED_PHOTOS: usize = 500;
+/// The change feed has these collections' entries only if a request names them.
+const UNLISTED_COLLECTIONS: [&str; 2] = ["_attachment_chunks", "_salvage_origins"];
+
+#[derive(Deserialize)]
+struct PositionPage {
+    items: Vec<PositionItem>,
+    next: Option<u64>,
+}
+
+#[derive(Deserialize)]
+struct PositionItem {
+    position: u64,
+}
 
 impl LiveRun {
     /// Fails if the site does not recover although every fault has been undone.
@@ -33,6 +50,9 @@ impl LiveRun {
         undo.await.context("a shard of the site is down; restart every shard before the run ends")??;
         let server = self.wait_for_recovery().await?;
         self.site.link.bypass_medium();
+        if let Err(error) = self.audit_followers(STALL_TIMEOUT).await {
+            self.site.record_failure(format!("{error:#}"));
+        }
         let read_back = tokio::time::timeout(READ_BACK_TIMEOUT, self.read_back_state(&server));
         read_back.await.context("the site did not answer the final reads")
     }
@@ -82,19 +102,37 @@ impl LiveRun {
         keys.extend(sampled_keys.iter().cloned().chain(self.preload.history_sample.list_keys_if_complete()));
         read_confirmed_keys(site, server, keys.into_iter().collect()).await;
 
-        self.preload.attachments.verify_downloads(site, server).await;
+        let mut attachments = self.preload.attachments.list_attachments();
+        attachments
+            .extend(self.load.saved_photos.lock().choose_multiple(&mut site.rng.lock(), MAX_AUDITED_PHOTOS).cloned());
+        download_attachments(site, server, attachments).await;
         let histories = stream::iter(sampled_keys.clone()).for_each_concurrent(CONCURRENT_HISTORY_READS, async |key| {
             let path = format!("{}/history?limit={HISTORY_ITEMS_PER_PAGE}", api::format_record_path(&key));
-            site.recorder.record(Event::History { page: fetch_page(site, server, &path).await, key });
+            site.recorder.record(Event::History { page: fetch_page(site, server, &path, LogPage::parse).await, key });
         });
         histories.await;
 
         let mut next_position = Some(self.preload.write_count);
         while let Some(after) = next_position {
             let sent_us = site.recorder.get_time_us();
-            let page = fetch_page(site, server, &format!("/v1/changes?after={after}&limit={CHANGES_PER_PAGE}")).await;
+            let path = format!("/v1/changes?after={after}&limit={CHANGES_PER_PAGE}");
+            let page = fetch_page(site, server, &path, LogPage::parse).await;
             next_position = page.next;
             site.recorder.record(Event::Changes { sent_us, page });
+        }
+        for collection in UNLISTED_COLLECTIONS {
+            self.record_unlisted_positions(server, collection).await;
+        }
+    }
+
+    async fn record_unlisted_positions(&self, server: &Server, collection: &str) {
+        let mut next_position = Some(self.preload.write_count);
+        while let Some(after) = next_position {
+            let path = format!("/v1/changes?collection={collection}&after={after}&limit={CHANGES_PER_PAGE}");
+            let page: PositionPage = fetch_page(&self.site, server, &path, |body| serde_json::from_slice(body)).await;
+            next_position = page.next;
+            let positions = page.items.iter().map(|item| item.position).collect();
+            self.site.recorder.record(Event::UnlistedChanges { positions });
         }
     }
 }
@@ -115,10 +153,10 @@ async fn undo_faults(site: &Arc<Site>) -> Result<()> {
     Ok(())
 }
 
-async fn fetch_page(site: &Site, server: &Server, path: &str) -> LogPage {
+async fn fetch_page<T>(site: &Site, server: &Server, path: &str, parse: fn(&[u8]) -> serde_json::Result<T>) -> T {
     loop {
         let device = choose_connected_device(site, server).await;
-        if let Some(page) = api::fetch_log_page(site, &device, path.to_owned()).await {
+        if let Some(page) = api::fetch_page(site, &device, path.to_owned(), parse).await {
             return page;
         }
         tokio::time::sleep(POLL_PERIOD).await;

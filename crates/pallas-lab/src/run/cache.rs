@@ -9,11 +9,11 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::preload::PreloadSummary;
 use crate::checker::PreloadModel;
 use crate::files;
-use crate::scenario::SiteSpec;
+use crate::scenario::{DeviceGroup, SiteSpec};
 use crate::site::Site;
 
 /// Part of an entry's name, so that an entry in another format is never opened.
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
 const INDEX_FILE: &str = "index.json";
 const WORK_DIRECTORY: &str = "work";
 
@@ -35,12 +35,16 @@ impl CacheEntry {
         let history = (
             spec.describe_trace()?,
             spec.get_history_bytes(),
-            scenario.workload.attachment_bytes.0,
+            (scenario.workload.attachment_bytes.0, scenario.workload.get_mean_photo_bytes()),
+            scenario.list_queried_collections(),
             spec.get_workload_seed(),
             &scenario.workload.index,
         );
-        let mut key =
-            format!("{:?}", (&spec.name, history, &scenario.devices, preload_events, &scenario.server.arguments));
+        // The apps start after the preload.
+        let remove_app =
+            |group: &DeviceGroup| DeviceGroup { subscribe: Vec::new(), follow: Vec::new(), ..group.clone() };
+        let groups: Vec<_> = scenario.devices.iter().map(remove_app).collect();
+        let mut key = format!("{:?}", (&spec.name, history, groups, preload_events, &scenario.server.arguments));
         if let Some(path) = scenario.other_binary.get_preload_path() {
             key = format!("{:?}", (key, path, scenario.other_binary.device_share));
         }

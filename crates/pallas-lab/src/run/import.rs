@@ -10,7 +10,7 @@ use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
 use super::attachments::{AttachmentSample, PhotoGenerator};
-use crate::checker::PreloadModel;
+use crate::checker::{Catalog, PreloadModel};
 use crate::load::HistorySample;
 use crate::scenario::{PRIMARY_NAME, TimeOffset};
 use crate::site::Site;
@@ -42,13 +42,15 @@ pub struct Importer {
 impl Importer {
     pub fn new(site: Arc<Site>) -> Result<Self> {
         let seed = site.spec.get_workload_seed();
+        let (scenario, workload) = (&site.spec.scenario, &site.spec.scenario.workload);
+        let catalog = Catalog::new(scenario.list_queried_collections(), workload.index.clone());
         Ok(Self {
             reader: site.spec.open_trace()?.with_lookahead(LOOKAHEAD_BYTES),
-            model: PreloadModel::new(seed),
+            model: PreloadModel::new(seed).with_catalog(catalog),
             sample: HistorySample::default(),
             attachments: AttachmentSample::default(),
             attachment_write_count: 0,
-            photos: PhotoGenerator::new(site.spec.scenario.workload.attachment_bytes.0, seed),
+            photos: PhotoGenerator::new(workload.attachment_bytes.0, workload.get_mean_photo_bytes(), seed),
             rng: SmallRng::seed_from_u64(seed),
             remainder: None,
             imported_bytes: 0,

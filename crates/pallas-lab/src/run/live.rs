@@ -13,7 +13,7 @@ use super::status_claims::check_status_claims;
 use crate::checker::ServerState;
 use crate::load::Load;
 use crate::polling::wait_until;
-use crate::report::{Measurements, PreloadReport};
+use crate::report::{LinkCapacity, Measurements, PreloadReport, SubscriptionLoads};
 use crate::scenario::{Action, DeviceAction, LinkConfig, ServerAction};
 use crate::site::{Device, LinkSample, Server, Site};
 
@@ -33,17 +33,20 @@ pub struct LiveRun {
     pub preload: PreloadSummary,
     pub rebuilds: Mutex<Vec<Arc<Rebuild>>>,
     pub link_samples: Mutex<Vec<LinkSample>>,
+    pub subscription_loads: Mutex<Vec<Arc<Mutex<SubscriptionLoads>>>>,
+    /// The scenario's duration, unless the run must end earlier.
+    duration: Duration,
     link_keys: Mutex<toml::Table>,
     /// The actions that are still in progress.
     actions: TaskTracker,
 }
 
 impl LiveRun {
-    pub fn new(load: Arc<Load>, preload: PreloadSummary) -> Arc<Self> {
+    pub fn new(load: Arc<Load>, preload: PreloadSummary, duration: Duration) -> Arc<Self> {
         let site = load.site.clone();
         let link_keys = Mutex::new(site.spec.scenario.link.clone());
-        let (rebuilds, link_samples, actions) = Default::default();
-        Arc::new(Self { site, load, preload, rebuilds, link_samples, link_keys, actions })
+        let (rebuilds, link_samples, subscription_loads, actions) = Default::default();
+        Arc::new(Self { site, load, preload, rebuilds, link_samples, subscription_loads, duration, link_keys, actions })
     }
 
     /// Returns once all events are done and the site has settled, or at the scenario's duration. Fails if the site does
@@ -67,17 +70,27 @@ impl LiveRun {
         };
         let rebuilds = self.rebuilds.lock().iter().map(|rebuild| rebuild.report.lock().clone()).collect();
         let link_use = self.link_samples.lock().clone();
-        Measurements::collect(&self.load, preload, rebuilds, link_use)
+        let mut measurements = Measurements::collect(&self.load, preload, rebuilds, link_use);
+        measurements.subscription_loads =
+            self.subscription_loads.lock().iter().map(|loads| loads.lock().build_report()).collect();
+        let was_never_elected_standby = |rebuild: &Rebuild| {
+            rebuild.report.lock().time_to_elected_s.is_none()
+                && rebuild.server.get_state() == Some(ServerState::Standby)
+        };
+        let rebuilds = self.rebuilds.lock();
+        let rebuilds = rebuilds.iter().filter(|rebuild| !was_never_elected_standby(rebuild));
+        measurements.time_breakdowns = rebuilds.map(|rebuild| rebuild.build_breakdown()).collect();
+        measurements
     }
 
     async fn run_events(self: &Arc<Self>) -> Result<()> {
         let scenario = &self.site.spec.scenario;
         if scenario.list_live_events().next().is_none() {
-            tokio::time::sleep(scenario.duration.0).await;
+            tokio::time::sleep(self.duration).await;
             return Ok(());
         }
-        let _ = tokio::time::timeout(scenario.duration.0, self.apply_events()).await;
-        let remaining_time = scenario.duration.0.saturating_sub(self.site.get_live_time());
+        let _ = tokio::time::timeout(self.duration, self.apply_events()).await;
+        let remaining_time = self.duration.saturating_sub(self.site.get_live_time());
         let timeout = scenario.settle_timeout.map_or(remaining_time, |timeout| timeout.0.min(remaining_time));
         let deadline = tokio::time::Instant::now() + timeout;
         if tokio::time::timeout_at(deadline, self.wait_until_settled()).await.is_err() {
@@ -91,7 +104,9 @@ impl LiveRun {
             );
             self.site.add_warning("the run reached its duration before the site had time to settle".to_owned());
         } else if tokio::time::timeout_at(deadline, wait_until(|| self.has_all_times())).await.is_err() {
-            self.site.add_warning("the run ended before the serving server had a complete copy".to_owned());
+            self.site.add_warning(
+                "the run ended before the server's copy was complete and the subscriptions were current".to_owned(),
+            );
         }
         Ok(())
     }
@@ -99,6 +114,7 @@ impl LiveRun {
     fn has_all_times(&self) -> bool {
         let rebuilds = self.rebuilds.lock();
         rebuilds.iter().rfind(|rebuild| rebuild.server.is_serving()).is_none_or(|rebuild| rebuild.has_all_times())
+            && self.subscription_loads.lock().iter().all(|loads| loads.lock().have_ended())
     }
 
     async fn sample_link(&self) {
@@ -158,6 +174,7 @@ impl LiveRun {
                         .for_each(|(device, index)| self.defer_action(device, action, step * index));
                 }
             }
+            Action::Subscribe { selection, spread, share } => self.start_subscriptions(&selection, spread, share),
             Action::Partition { segments, one_way } => site.apply_partition(&segments, one_way),
             Action::Heal => site.link.lock_topology().heal_partition(),
             Action::SetLink(keys) => {
@@ -187,7 +204,8 @@ impl LiveRun {
         if !matches!(action, ServerAction::Start { .. }) {
             return self.site.apply_server_action(server, action).await;
         }
-        let rebuild = Arc::new(Rebuild::new(&self.site, server.clone()));
+        let link = LinkCapacity::new(&LinkConfig::from_keys(&self.link_keys.lock())?);
+        let rebuild = Arc::new(Rebuild::new(&self.load, server.clone(), link));
         self.rebuilds.lock().push(rebuild.clone());
         self.site.apply_server_action(server, action).await?;
         let run = self.clone();
@@ -206,7 +224,7 @@ impl LiveRun {
         let run = self.clone();
         self.site.tasks.spawn_fallible_task(self.actions.track_future(async move {
             tokio::time::sleep(delay).await;
-            let has_ended = run.site.get_live_time() >= run.site.spec.scenario.duration.0;
+            let has_ended = run.site.get_live_time() >= run.duration;
             if has_ended { Ok(()) } else { run.apply_device_action(&device, action).await }
         }));
     }

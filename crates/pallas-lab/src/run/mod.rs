@@ -1,5 +1,6 @@
 //! Runs one site from its creation to its report: preload, live phase, audit and check.
 
+mod apps;
 mod attachments;
 mod audit;
 mod cache;
@@ -8,6 +9,7 @@ mod import;
 mod live;
 mod preload;
 mod rebuild;
+mod rebuild_profile;
 mod search;
 mod status_claims;
 mod trace_source;
@@ -45,6 +47,8 @@ pub struct RunOptions {
     pub coordination: Option<Coordination>,
     /// The live phase does not begin before this time.
     pub start_time: Option<SystemTime>,
+    /// The live phase ends at this time at the latest.
+    pub end_time: Option<SystemTime>,
     pub keep_data: bool,
 }
 
@@ -77,6 +81,8 @@ async fn run_phases(site: &Arc<Site>, options: &RunOptions) -> Result<Measuremen
     site.start_nodes().await?;
     require_within(PRIMARY_START_TIMEOUT, "the primary serves", || site.servers[0].is_serving()).await?;
     preload::wait_until_presence_is_current(site).await?;
+    let load = Load::new(site, trace, preload.history_sample.clone(), preload.write_count);
+    apps::start_group_apps(&load).await?;
     let preload_time = preload_start.elapsed();
     if let Some(start_time) = options.start_time {
         match start_time.duration_since(SystemTime::now()) {
@@ -90,10 +96,13 @@ async fn run_phases(site: &Arc<Site>, options: &RunOptions) -> Result<Measuremen
     site.link.reset_statistics();
     let initial_counters = DeviceCounters::read(site).await;
     site.print_message(&format!("starting live load on a history of {} writes", preload.write_count));
-    let run = LiveRun::new(Load::start(site, trace, preload.history_sample.clone()), preload);
+    let time_left = options.end_time.map(|time| time.duration_since(SystemTime::now()).unwrap_or_default());
+    load.start_arrivals(preload.search_texts.clone());
+    let run = LiveRun::new(load, preload, site.spec.scenario.duration.0.min(time_left.unwrap_or(Duration::MAX)));
     let live_result = run.run_scenario().await;
     // Taken before the audit undoes the faults, so that nothing that it speeds up is reported.
     let mut measurements = run.collect_measurements(preload_time);
+    measurements.write_times(&options.output_directory)?;
     if let Err(error) = live_result {
         site.record_failure(format!("{error:#}"));
         // The other promises can be checked only on a site that drains.

@@ -35,14 +35,13 @@ pub struct PreloadSummary {
     /// Uniformly sampled, for the reads that decide whether a server is ready.
     pub sampled_keys: Vec<Key>,
     pub history_sample: HistorySample,
-    #[serde(default)]
+    /// The operands of searches.
+    pub search_texts: Vec<Arc<str>>,
     pub attachments: AttachmentSample,
     /// The part of `write_count` that is chunks and descriptors.
-    #[serde(default)]
     pub attachment_write_count: u64,
     pub devices: Vec<DeviceSettings>,
     /// The archive status of the primary at the end.
-    #[serde(default)]
     pub archive: Option<serde_json::Value>,
 }
 
@@ -85,6 +84,7 @@ pub async fn preload_site(
     let summary = PreloadSummary {
         write_count: model.get_last_position(),
         sampled_keys: model.list_sampled_keys(),
+        search_texts: sample.list_indexed_texts(&model.catalog),
         history_sample: sample,
         attachments,
         attachment_write_count,

@@ -7,18 +7,23 @@ use std::time::{Duration, Instant};
 use futures_util::{StreamExt, future, stream};
 use parking_lot::Mutex;
 
+use super::attachments::download_attachments;
 use super::device_choice::choose_connected_device;
 use super::preload::PreloadSummary;
-use super::search::search_sampled_records;
+use super::rebuild_profile::Profiler;
+use super::search::search_sampled_texts;
 use crate::checker::Consistency;
-use crate::load::{Load, api};
+use crate::load::{FollowerKind, Load, MAX_CURRENT_LAG, api};
 use crate::polling::{POLL_PERIOD, wait_until};
-use crate::report::RebuildReport;
+use crate::report::{LinkCapacity, RebuildReport, TimeBreakdown};
 use crate::site::{Server, Site};
 use crate::workload::Key;
 
 /// The share of the connected devices that must have had a write saved.
 const READY_DEVICE_PERCENT: usize = 95;
+/// The share of the connected devices' subscriptions that must be current.
+const CURRENT_SUBSCRIPTION_PERCENT: usize = 95;
+const CURRENCY_POLL_PERIOD: Duration = Duration::from_millis(250);
 const CONCURRENT_READS: usize = 250;
 /// After this long, a read is sent again through another device, because its device may have left.
 const READ_RETRY_TIMEOUT: Duration = Duration::from_secs(2);
@@ -30,12 +35,15 @@ pub struct Rebuild {
     pub start: Instant,
     pub report: Mutex<RebuildReport>,
     link_bytes_at_start: u64,
+    profiler: Profiler,
     is_complete: AtomicBool,
+    has_all_times: AtomicBool,
 }
 
 impl Rebuild {
     /// Call this immediately before the server starts.
-    pub fn new(site: &Site, server: Arc<Server>) -> Self {
+    pub fn new(load: &Arc<Load>, server: Arc<Server>, link: LinkCapacity) -> Self {
+        let (site, start) = (&load.site, Instant::now());
         let report = Mutex::new(RebuildReport {
             site: site.spec.name.clone(),
             server: server.node.name.clone(),
@@ -44,11 +52,13 @@ impl Rebuild {
             ..RebuildReport::default()
         });
         Self {
+            profiler: Profiler::new(load, server.clone(), start, link),
             server,
-            start: Instant::now(),
+            start,
             report,
             link_bytes_at_start: site.link.get_counters().sum_bytes(),
             is_complete: false.into(),
+            has_all_times: false.into(),
         }
     }
 
@@ -62,10 +72,22 @@ impl Rebuild {
             report.server_peak_rss_bytes = report.server_peak_rss_bytes.max(peak_bytes);
             node.get_process().stop_count != stop_count
         });
+        let measure_rebuild = async {
+            tokio::select! {
+                () = self.measure_times(load, preload) => self.profiler.take_sample(&load.site),
+                () = self.profiler.run_sampling(&load.site) => {}
+            }
+            self.has_all_times.store(true, Ordering::Relaxed);
+            std::future::pending().await
+        };
         tokio::select! {
             () = track_memory_until_stop => {}
-            _ = async { tokio::join!(self.measure_times(load, preload), std::future::pending::<()>()) } => {}
+            () = measure_rebuild => {}
         }
+    }
+
+    pub fn build_breakdown(&self) -> TimeBreakdown {
+        self.profiler.get_profile().build_breakdown(&self.report.lock())
     }
 
     fn get_elapsed_seconds(&self) -> Option<f64> {
@@ -81,12 +103,46 @@ impl Rebuild {
         self.report.lock().stored_bytes =
             self.server.get_observation().map(|observation| observation.archive.stored_bytes);
 
-        tokio::join!(self.measure_service(load, preload, serving_since), self.measure_copy());
+        self.profiler.begin_service(&load.site, serving_since);
+        tokio::join!(
+            self.measure_service(load, preload, serving_since),
+            self.measure_copy(),
+            self.measure_currency(load)
+        );
     }
 
     async fn measure_copy(&self) {
-        wait_until(|| self.server.get_observation().is_some_and(|status| status.has_complete_copy())).await;
+        let has_complete_copy = || self.server.get_observation().is_some_and(|status| status.has_complete_copy());
+        let serving_s = self.report.lock().time_to_serving_s;
+        if has_complete_copy() {
+            return self.report.lock().time_to_complete_copy_s = serving_s;
+        }
+        wait_until(has_complete_copy).await;
         self.report.lock().time_to_complete_copy_s = self.get_elapsed_seconds();
+    }
+
+    /// Subscriptions fall behind only once the backlog is saved, so they count as current from the start of the first
+    /// period that outlasts the drain and the allowed lag.
+    async fn measure_currency(&self, load: &Load) {
+        let (mut current_since, mut drain_end) = (None, None);
+        loop {
+            let mut subscriptions = load.list_followers(FollowerKind::Subscription);
+            if subscriptions.is_empty() {
+                return;
+            }
+            subscriptions.retain(|held| load.site.is_connected_to(&held.device, &self.server.node));
+            let current_count = subscriptions.iter().filter(|subscription| subscription.is_current()).count();
+            let is_current = 100 * current_count >= CURRENT_SUBSCRIPTION_PERCENT * subscriptions.len();
+            let elapsed = self.start.elapsed();
+            current_since = is_current.then(|| current_since.unwrap_or(elapsed));
+            drain_end = drain_end.or(self.report.lock().time_to_drain_s.map(|_| elapsed));
+            if let Some((since, drain_end)) = current_since.zip(drain_end)
+                && elapsed > since.max(drain_end) + MAX_CURRENT_LAG
+            {
+                return self.report.lock().time_to_current_s = Some(since.as_secs_f64());
+            }
+            tokio::time::sleep(CURRENCY_POLL_PERIOD).await;
+        }
     }
 
     async fn measure_drain(&self, load: &Arc<Load>, serving_since: Instant) {
@@ -116,23 +172,23 @@ impl Rebuild {
         };
         tokio::join!(self.measure_drain(load, serving_since), measure_readiness, self.measure_search(load, preload));
         read_own_writes(load);
-        if !preload.attachments.is_empty() {
-            preload.attachments.verify_downloads(&load.site, &self.server).await;
+        let attachments = preload.attachments.list_attachments();
+        if !attachments.is_empty() {
+            download_attachments(&load.site, &self.server, attachments).await;
             self.report.lock().time_to_attachments_read_s = self.get_elapsed_seconds();
         }
         self.is_complete.store(true, Ordering::Relaxed);
     }
 
     async fn measure_search(&self, load: &Arc<Load>, preload: &PreloadSummary) {
-        if let Some(index) = &load.site.spec.scenario.workload.index {
-            let choose_device = || choose_connected_device(&load.site, &self.server);
-            search_sampled_records(&load.site, index, &preload.sampled_keys, choose_device).await;
+        if !preload.search_texts.is_empty() {
+            search_sampled_texts(&load.site, &self.server, &preload.search_texts).await;
             self.report.lock().time_to_search_s = self.get_elapsed_seconds();
         }
     }
 
     async fn measure_cpu_time(&self) {
-        let get_cpu_ms = || self.server.cpu_ms.load(Ordering::Relaxed);
+        let get_cpu_ms = || self.server.node.get_process().times.cpu_ms;
         let previous_ms = get_cpu_ms();
         let _ = tokio::time::timeout(CPU_SAMPLE_TIMEOUT, wait_until(|| get_cpu_ms() != previous_ms)).await;
         self.report.lock().server_cpu_s = Some(get_cpu_ms() as f64 / 1000.0).filter(|seconds| *seconds > 0.0);
@@ -177,7 +233,7 @@ impl Rebuild {
 
     /// Returns whether nothing is left to measure, including the work that may continue on a settled site.
     pub fn has_all_times(&self) -> bool {
-        self.report.lock().time_to_complete_copy_s.is_some()
+        self.has_all_times.load(Ordering::Relaxed)
     }
 }
 

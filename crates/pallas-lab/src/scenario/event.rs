@@ -8,6 +8,7 @@ use bytesize::ByteSize;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
+use super::app::CollectionShare;
 use super::link::LinkConfig;
 use super::units::{BitRate, Interval, TimeOffset};
 
@@ -28,6 +29,7 @@ pub struct Event {
 pub enum Action {
     Server { name: String, action: ServerAction },
     Devices { selection: Selection, spread: Duration, action: DeviceAction },
+    Subscribe { selection: Selection, spread: Duration, share: CollectionShare },
     Partition { segments: BTreeMap<String, Vec<SelectorTerm>>, one_way: Option<String> },
     Heal,
     SetLink(toml::Table),
@@ -158,6 +160,14 @@ impl EventKeys {
                 reads_per_second: self.take_optional("reads_per_second")?,
                 selection: self.take_selection()?,
             },
+            "subscribe" => Action::Subscribe {
+                selection: self.take_selection()?.context("missing key `devices`")?,
+                spread: self.take_spread()?,
+                share: CollectionShare {
+                    collection: self.take_required("collection")?,
+                    share: self.take_required("share")?,
+                },
+            },
             _ if self.0.contains_key("server") => {
                 Action::Server { name: self.take_required("server")?, action: self.take_server_action(name)? }
             }
@@ -165,10 +175,14 @@ impl EventKeys {
                 selection: self
                     .take_selection()?
                     .with_context(|| format!("action {name:?} is unknown, or lacks the key `server` or `devices`"))?,
-                spread: self.take_optional::<Interval>("spread")?.unwrap_or_default().0,
+                spread: self.take_spread()?,
                 action: self.take_device_action(name)?,
             },
         })
+    }
+
+    fn take_spread(&mut self) -> Result<Duration> {
+        Ok(self.take_optional::<Interval>("spread")?.unwrap_or_default().0)
     }
 
     fn take_partition(&mut self) -> Result<Action> {

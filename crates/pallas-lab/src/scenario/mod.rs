@@ -1,5 +1,6 @@
 //! Scenario files: parsing, validation and expansion into a timeline. README.md describes the format.
 
+mod app;
 mod event;
 mod fleet;
 mod link;
@@ -11,12 +12,15 @@ mod timeline;
 mod units;
 mod validation;
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use anyhow::Result;
 use bytesize::ByteSize;
 use serde::Deserialize;
 
+use crate::checker::IndexedField;
+pub use app::CollectionShare;
 pub use event::{Action, Backlog, DeviceAction, Event, Selection, SelectorKeyword, SelectorTerm, ServerAction};
 pub use fleet::{Fleet, SiteSpec};
 pub use link::{LinkConfig, LossScope};
@@ -29,6 +33,8 @@ pub const DEVICE_NAME_PREFIX: &str = "device-";
 pub const PRIMARY_NAME: &str = "primary";
 /// The value of `server` that selects the server that is serving when the event is due.
 pub const SERVING_ALIAS: &str = "serving";
+
+const DEFAULT_PHOTO_BYTES: u64 = 1_000_000;
 
 /// The scenario of one site.
 #[derive(Clone, Debug, Deserialize)]
@@ -64,6 +70,11 @@ pub struct Workload {
     pub attachment_bytes: ByteSize,
     pub writes_per_second: f64,
     pub reads_per_second: f64,
+    pub searches_per_second: f64,
+    pub photos_per_second: f64,
+    /// The mean size of the photos, live and preloaded.
+    photo_bytes: Option<ByteSize>,
+    pub downloads_per_photo: usize,
     /// The generator's profile, as in `pallas lab generate --profile`.
     pub profile: crate::workload::Profile,
     /// Replaces the run's seed for the trace and the preload, so that runs with different seeds can share a preload.
@@ -72,11 +83,10 @@ pub struct Workload {
     pub index: Option<IndexedField>,
 }
 
-#[derive(Clone, Debug, serde::Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct IndexedField {
-    pub collection: String,
-    pub field: String,
+impl Workload {
+    pub fn get_mean_photo_bytes(&self) -> u64 {
+        self.photo_bytes.map_or(DEFAULT_PHOTO_BYTES, |size| size.0)
+    }
 }
 
 #[derive(Clone, Debug, Default, Deserialize)]
@@ -106,6 +116,12 @@ pub struct DeviceGroup {
     pub min_sleep: Option<Interval>,
     /// The range of the time that is added to each fsync.
     pub fsync: Option<[Interval; 2]>,
+    /// The subscriptions of each device, which are loaded before the live phase.
+    #[serde(default)]
+    pub subscribe: Vec<CollectionShare>,
+    /// The change streams of each device.
+    #[serde(default)]
+    pub follow: Vec<CollectionShare>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
@@ -161,6 +177,17 @@ impl Scenario {
 
     pub fn find_group_devices(&self, name: &str) -> Option<Range<usize>> {
         self.list_groups().find(|(group, _)| group.group == name).map(|(_, numbers)| numbers)
+    }
+
+    /// Returns the collections that subscriptions or searches list.
+    pub fn list_queried_collections(&self) -> BTreeSet<String> {
+        let event_shares = self.events.iter().filter_map(|event| match &event.action {
+            Action::Subscribe { share, .. } => Some(share),
+            _ => None,
+        });
+        let shares = self.devices.iter().flat_map(|group| &group.subscribe).chain(event_shares);
+        let indexed = self.workload.index.iter().map(|index| &index.collection);
+        shares.map(|share| &share.collection).chain(indexed).cloned().collect()
     }
 
     /// Returns the name of every server that the scenario starts, the primary first.

@@ -3,20 +3,20 @@
 use anyhow::{Context, Result, ensure};
 
 use super::{
-    Action, DeviceAction, DeviceGroup, Event, LinkConfig, SERVING_ALIAS, Scenario, SelectorTerm, ServerAction,
+    Action, CollectionShare, DeviceAction, DeviceGroup, Event, LinkConfig, SERVING_ALIAS, Scenario, SelectorTerm,
+    ServerAction, Workload,
 };
 
 /// A site's first server waits for this many devices (rule I3).
 const MIN_DEVICE_COUNT: usize = 7;
 const MAX_DEVICE_COUNT: usize = 100_000;
 const MAX_REQUESTS_PER_SECOND: f64 = 1e6;
+const PHOTO_BYTES_RANGE: std::ops::RangeInclusive<u64> = 10..=10_000_000;
 
 impl Scenario {
     pub(super) fn validate(&self) -> Result<()> {
         LinkConfig::from_keys(&self.link).context("invalid [link]")?;
-        validate_rates(Some(self.workload.writes_per_second), Some(self.workload.reads_per_second))?;
-        let grown_share = self.workload.grown_share;
-        ensure!((0.0..=1.0).contains(&grown_share), "workload.grown_share = {grown_share} is not between 0 and 1");
+        validate_workload(&self.workload)?;
         for (index, group) in self.devices.iter().enumerate() {
             let name = &group.group;
             ensure!(self.devices[..index].iter().all(|other| other.group != *name), "group {name:?} is listed twice");
@@ -52,11 +52,16 @@ impl Scenario {
                     _ => Ok(()),
                 }
             }
+            Action::Subscribe { selection, share, .. } => {
+                share.validate()?;
+                self.validate_terms(&selection.terms, |_| false)
+            }
             Action::Partition { segments, .. } => {
                 segments.values().try_for_each(|terms| self.validate_terms(terms, is_server))
             }
             Action::SetLoad { writes_per_second, reads_per_second, selection } => {
-                validate_rates(*writes_per_second, *reads_per_second)?;
+                validate_rate("writes_per_second", writes_per_second.unwrap_or_default())?;
+                validate_rate("reads_per_second", reads_per_second.unwrap_or_default())?;
                 selection.iter().try_for_each(|selection| self.validate_terms(&selection.terms, |_| false))
             }
             Action::Heal | Action::SetLink(_) => Ok(()),
@@ -94,15 +99,27 @@ fn validate_group(group: &DeviceGroup) -> Result<()> {
     ensure!((0.0..=1.0).contains(&group.replaced), "replaced = {} is not between 0 and 1", group.replaced);
     ensure!(group.online.is_some() == group.offline.is_some(), "`online` and `offline` must be given together");
     ensure!(group.absent_since.is_none_or(|time| time.0 <= 0), "`absent_since` must not be positive");
+    group.subscribe.iter().chain(&group.follow).try_for_each(CollectionShare::validate)
+}
+
+fn validate_workload(workload: &Workload) -> Result<()> {
+    validate_rate("writes_per_second", workload.writes_per_second)?;
+    validate_rate("reads_per_second", workload.reads_per_second)?;
+    validate_rate("searches_per_second", workload.searches_per_second)?;
+    validate_rate("photos_per_second", workload.photos_per_second)?;
+    ensure!(
+        workload.searches_per_second == 0.0 || workload.index.is_some(),
+        "searches_per_second needs workload.index"
+    );
+    let (grown_share, photo_bytes) = (workload.grown_share, workload.get_mean_photo_bytes());
+    ensure!((0.0..=1.0).contains(&grown_share), "workload.grown_share = {grown_share} is not between 0 and 1");
+    ensure!(PHOTO_BYTES_RANGE.contains(&photo_bytes), "photo_bytes = {photo_bytes} is not in {PHOTO_BYTES_RANGE:?}");
     Ok(())
 }
 
-fn validate_rates(writes_per_second: Option<f64>, reads_per_second: Option<f64>) -> Result<()> {
-    for (key, rate) in [("writes_per_second", writes_per_second), ("reads_per_second", reads_per_second)] {
-        let rate = rate.unwrap_or_default();
-        let is_in_range = (0.0..=MAX_REQUESTS_PER_SECOND).contains(&rate);
-        ensure!(is_in_range, "{key} = {rate} is not between 0 and {MAX_REQUESTS_PER_SECOND}");
-    }
+fn validate_rate(key: &str, rate: f64) -> Result<()> {
+    let is_in_range = (0.0..=MAX_REQUESTS_PER_SECOND).contains(&rate);
+    ensure!(is_in_range, "{key} = {rate} is not between 0 and {MAX_REQUESTS_PER_SECOND}");
     Ok(())
 }
 

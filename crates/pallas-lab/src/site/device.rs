@@ -43,7 +43,7 @@ pub struct DeviceSettings {
     pub is_stopped: bool,
     pub is_destroyed: bool,
     pub has_snapshot: bool,
-    bits_per_second: Option<f64>,
+    pub bits_per_second: Option<f64>,
     /// The mean lengths of the cycle. There is no cycle while `offline` is zero.
     online: Duration,
     offline: Duration,

@@ -132,8 +132,7 @@ impl HostApp<'_> {
 
     /// Repeats `POST /v1/host` until it succeeds, and takes or releases the multicast lock as the response says.
     async fn send_update(&self, update: Value) -> PowerNeeds {
-        let (path, body) = ("/v1/host".to_owned(), Some(update.to_string().into()));
-        let request = Request { method: Method::POST, path, body, timeout: REQUEST_TIMEOUT };
+        let request = Request::new(Method::POST, "/v1/host", Some(update.to_string().into()), REQUEST_TIMEOUT);
         loop {
             if let Ok(response) = self.site.send_request(&self.device.node, &request).await
                 && let Ok(Status { power }) = serde_json::from_slice(&response.body)

@@ -20,10 +20,10 @@ impl Site {
                     drop(self.get_node(node).endpoint.send_replace(Some(endpoint)))
                 }
                 HostEvent::Crashed { node, reason } => self.handle_crash(&self.get_node(node), &reason),
-                HostEvent::ServerUsage { server, peak_rss_bytes, cpu_ms } => {
+                HostEvent::ServerUsage { server, peak_rss_bytes } => {
                     self.servers[server].peak_rss_bytes.store(peak_rss_bytes, Ordering::Relaxed);
-                    self.servers[server].cpu_ms.store(cpu_ms, Ordering::Relaxed);
                 }
+                HostEvent::Times { node, times } => self.get_node(node).process.lock().times = times,
                 HostEvent::StorageUse { device, bytes } => self.record_storage_use(device, bytes),
                 HostEvent::Load(load) => self.host_usage.lock()[host].add_sample(load, self.load_start.initialized()),
                 HostEvent::ShardStarted { surviving_nodes } => self.handle_shard_start(host, &surviving_nodes),

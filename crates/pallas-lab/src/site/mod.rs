@@ -38,9 +38,9 @@ use crate::shard::coordinator::Hosts;
 use credentials::Fleet;
 pub use device::{Device, DeviceSettings};
 pub use host_usage::HostUsage;
-pub use node::{Node, Request, RequestError};
+pub use node::{Node, Request, RequestError, Response};
 pub use observer::{LinkSample, Observer};
-pub use server::{EpochStart, Member, Server};
+pub use server::{EpochStart, Member, RestoreProgress, Server};
 use tasks::TaskGroup;
 
 /// Later failures are dropped: they are almost always repetitions.

@@ -11,7 +11,7 @@ use tokio::sync::watch;
 
 use super::Site;
 use crate::checker::Fault;
-use crate::host::{HttpEndpoint, Launch, NodeAction, NodeId};
+use crate::host::{HttpEndpoint, Launch, NodeAction, NodeId, ProcessTimes};
 use crate::shard::SiteLayout;
 
 pub struct Node {
@@ -39,18 +39,26 @@ pub struct ProcessState {
     /// How often the scenario has stopped the node. Failures of its machine do not count.
     pub stop_count: u64,
     pub launch: Launch,
+    /// The last sample of the current process.
+    pub times: ProcessTimes,
 }
 
 pub struct Request {
     pub method: Method,
     pub path: String,
     pub body: Option<Bytes>,
+    pub content_type: &'static str,
     pub timeout: Duration,
 }
 
 impl Request {
     pub fn new_get(path: impl Into<String>, timeout: Duration) -> Self {
-        Self { method: Method::GET, path: path.into(), body: None, timeout }
+        Self::new(Method::GET, path, None, timeout)
+    }
+
+    /// Creates a request whose `body`, if any, is JSON.
+    pub fn new(method: Method, path: impl Into<String>, body: Option<Bytes>, timeout: Duration) -> Self {
+        Self { method, path: path.into(), body, content_type: "application/json", timeout }
     }
 }
 
@@ -95,6 +103,19 @@ impl Node {
 
 impl Site {
     pub async fn send_request(&self, node: &Node, request: &Request) -> Result<Response, RequestError> {
+        let read_body = |response: reqwest::Response| async {
+            Ok(Response { status: response.status().as_u16(), body: response.bytes().await? })
+        };
+        self.send_streaming_request(node, request, read_body).await
+    }
+
+    /// Has `read_body` read the response. The request's timeout covers that too.
+    pub async fn send_streaming_request<T, BodyFuture: Future<Output = reqwest::Result<T>>>(
+        &self,
+        node: &Node,
+        request: &Request,
+        read_body: impl FnOnce(reqwest::Response) -> BodyFuture,
+    ) -> Result<T, RequestError> {
         let mut endpoint = node.endpoint.subscribe();
         let HttpEndpoint { address, token } = endpoint.borrow_and_update().clone().ok_or(RequestError::NotSent)?;
         let mut builder = self.http_client.request(request.method.clone(), format!("http://{address}{}", request.path));
@@ -102,12 +123,9 @@ impl Site {
             builder = builder.bearer_auth(token);
         }
         if let Some(body) = &request.body {
-            builder = builder.header(reqwest::header::CONTENT_TYPE, "application/json").body(body.clone());
+            builder = builder.header(reqwest::header::CONTENT_TYPE, request.content_type).body(body.clone());
         }
-        let exchange = async {
-            let response = builder.timeout(request.timeout).send().await?;
-            Ok(Response { status: response.status().as_u16(), body: response.bytes().await? })
-        };
+        let exchange = async { Ok(read_body(builder.timeout(request.timeout).send().await?).await?) };
         tokio::select! {
             biased;
             result = exchange => result,
@@ -154,6 +172,7 @@ impl Site {
                 is_paused: false,
                 start_count: process.start_count + 1,
                 launch,
+                times: ProcessTimes::default(),
                 ..*process
             };
             launch

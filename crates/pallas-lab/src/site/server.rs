@@ -21,7 +21,6 @@ const STATUS_RECORD_PERIOD: Duration = Duration::from_millis(250);
 pub struct Server {
     pub node: Arc<Node>,
     pub peak_rss_bytes: AtomicU64,
-    pub cpu_ms: AtomicU64,
     /// `None` while the server does not answer.
     observation: Mutex<Option<Arc<Observation>>>,
 }
@@ -74,6 +73,8 @@ pub struct ArchiveStatus {
 #[derive(Clone, Copy, Debug, Deserialize)]
 pub struct RestoreProgress {
     pub verified_bytes: u64,
+    /// Zero until the manifest has been read.
+    pub fetched_bytes: u64,
     pub total_bytes: u64,
 }
 
@@ -87,12 +88,7 @@ pub struct EpochStart {
 
 impl Server {
     pub(super) fn new(node: Node) -> Self {
-        Self {
-            node: Arc::new(node),
-            peak_rss_bytes: AtomicU64::new(0),
-            cpu_ms: AtomicU64::new(0),
-            observation: Mutex::new(None),
-        }
+        Self { node: Arc::new(node), peak_rss_bytes: AtomicU64::new(0), observation: Mutex::new(None) }
     }
 
     pub fn get_observation(&self) -> Option<Arc<Observation>> {
@@ -129,6 +125,12 @@ impl Site {
             .iter()
             .filter(|server| server.is_active())
             .max_by_key(|server| Some((server.is_elected(), server.get_observation()?.status.epoch)))
+    }
+
+    /// Returns whether `device` is connected to the leading server, and that one serves.
+    pub fn is_served(&self, device: &super::Device) -> bool {
+        self.find_leading_server()
+            .is_some_and(|server| server.is_serving() && self.is_connected_to(device, &server.node))
     }
 
     pub fn find_restore_progress(&self) -> Option<RestoreProgress> {

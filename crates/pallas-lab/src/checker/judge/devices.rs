@@ -4,16 +4,17 @@
 //! waives exactly the obligations of the data that it removed. Corruption keeps the order of writes, and moves the
 //! unlogged ones to a [`CorruptedOutbox`].
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use super::corruption::{CorruptedOutbox, Corruptions};
 use super::log::Log;
-use super::read::{OwnWrite, Read};
+use super::read::{Listing, OwnWrite, Read};
 use super::servers::Servers;
 use super::writes::{Write, WriteIndex, Writes};
 use crate::checker::history::{History, Timestamp};
 use crate::checker::verdict::{Judgement, Observations};
-use crate::checker::{Check, Consistency, DeviceState, DeviceStatus, Event, Fault, Outcome, ReadReply};
+use crate::checker::{Check, Consistency, DeviceState, DeviceStatus, Event, Fault, ListQuery, Outcome, ReadReply};
+use crate::workload::Key;
 
 /// What a write must follow: its store's state when it was requested.
 #[derive(Clone, Copy, Default)]
@@ -65,18 +66,18 @@ struct DeviceJudge<'a, 'b> {
     corrupted_outboxes: Vec<CorruptedOutbox>,
 }
 
-/// Returns the history's reads, each with the own writes that its store held.
+/// Returns the history's reads and pages, each with the own writes that its store held.
 pub fn check_devices<'a>(
     history: &'a History,
     writes: &Writes<'a>,
     log: &Log<'a>,
     servers: &Servers,
     observations: &mut Observations,
-) -> Vec<Read<'a>> {
+) -> (Vec<Read<'a>>, Vec<Listing<'a>>) {
     let (nodes, predecessors, corrupted_outboxes) = Default::default();
     let corruptions = Corruptions::new(history, log);
     let mut judge = DeviceJudge { writes, log, observations, nodes, predecessors, corruptions, corrupted_outboxes };
-    let mut reads = Vec::new();
+    let (mut reads, mut listings) = (Vec::new(), Vec::new());
     for &(time, ref event) in &history.events {
         match event {
             Event::WriteSent(request) => {
@@ -97,10 +98,16 @@ pub fn check_devices<'a>(
                     Read { node, device: "", key, consistency, sent, received: time, reply, own_writes: Vec::new() };
                 reads.push(judge.add_own_writes(read));
             }
+            Event::List { node, sent_us, query, page } => {
+                let sent = time.with_us(*sent_us);
+                let own_writes = judge.collect_listed_writes(node, query, sent, time);
+                listings.push(Listing { node, sent, received: time, query, page, own_writes });
+            }
             _ => {}
         }
     }
-    for own in reads.iter_mut().flat_map(|read| &mut read.own_writes) {
+    let listed_writes = listings.iter_mut().flat_map(|listing| listing.own_writes.values_mut().flatten());
+    for own in reads.iter_mut().flat_map(|read| &mut read.own_writes).chain(listed_writes) {
         let write = &writes.all[own.index];
         own.may_be_skipped = match write.logged {
             Some(_) => judge.corruptions.may_be_redelivered(write),
@@ -111,7 +118,7 @@ pub fn check_devices<'a>(
     judge.count_unsampled_writes();
     judge.check_losses();
     (0..writes.all.len()).for_each(|index| judge.check_predecessors(index, servers));
-    reads
+    (reads, listings)
 }
 
 impl<'a> DeviceJudge<'a, '_> {
@@ -199,21 +206,38 @@ impl<'a> DeviceJudge<'a, '_> {
     }
 
     fn add_own_writes(&self, mut read: Read<'a>) -> Read<'a> {
-        let Some(Node { device, store, .. }) = self.nodes.get(read.node) else { return read };
-        read.device = device;
-        if read.consistency == Consistency::Confirmed || !matches!(read.reply, ReadReply::Answer(_)) {
-            return read;
-        }
-        for index in self.writes.list_own(device, read.key) {
-            let write = &self.writes.all[index];
-            if !read.received.precedes(write.sent) {
-                let is_certain = store.is_current_at(read.sent)
-                    && write.accepted.is_some_and(|accepted| accepted.precedes(read.sent))
-                    && store.accepted.contains(&index);
-                read.own_writes.push(OwnWrite { index, is_certain, may_be_skipped: false });
-            }
+        let Some(node) = self.nodes.get(read.node) else { return read };
+        read.device = node.device;
+        if read.consistency != Consistency::Confirmed && matches!(read.reply, ReadReply::Answer(_)) {
+            read.own_writes = self.list_own_writes(node, read.key, read.sent, read.received);
         }
         read
+    }
+
+    fn collect_listed_writes(
+        &self,
+        node: &str,
+        query: &ListQuery,
+        sent: Timestamp,
+        received: Timestamp,
+    ) -> BTreeMap<&'a Key, Vec<OwnWrite>> {
+        let (Some(node), ListQuery::Subscription { keys, .. }) = (self.nodes.get(node), query) else {
+            return BTreeMap::new();
+        };
+        let keys = self.writes.list_own_keys(node.device, keys).into_iter();
+        let own_writes = keys.map(|key| (key, self.list_own_writes(node, key, sent, received)));
+        own_writes.filter(|(_, writes)| !writes.is_empty()).collect()
+    }
+
+    fn list_own_writes(&self, node: &Node<'a>, key: &'a Key, sent: Timestamp, received: Timestamp) -> Vec<OwnWrite> {
+        let create_own_write = |index: WriteIndex| {
+            let is_certain = node.store.is_current_at(sent)
+                && self.writes.all[index].accepted.is_some_and(|accepted| accepted.precedes(sent))
+                && node.store.accepted.contains(&index);
+            OwnWrite { index, is_certain, may_be_skipped: false }
+        };
+        let indexes = self.writes.list_own(node.device, key);
+        indexes.filter(|&index| !received.precedes(self.writes.all[index].sent)).map(create_own_write).collect()
     }
 
     /// An unlogged write on a device that was stopped or paused until the end may still be in its outbox.

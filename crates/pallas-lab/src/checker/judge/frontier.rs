@@ -3,6 +3,8 @@
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, HashMap};
 
+use super::servers::Servers;
+use super::writes::Writes;
 use crate::checker::history::Timestamp;
 
 /// A running maximum of positions that each take effect at a given time.
@@ -32,6 +34,17 @@ pub struct Frontier {
 }
 
 impl Frontier {
+    /// Starts from the positions in all receipts and server statuses.
+    pub fn new(writes: &Writes<'_>, servers: &Servers) -> Self {
+        let mut frontier = Self::default();
+        let receipts =
+            writes.all.iter().flat_map(|write| &write.receipts).map(|receipt| (receipt.received, receipt.position));
+        for (observed, position) in receipts.chain(servers.saved_positions.iter().copied()) {
+            frontier.add_position(observed, position);
+        }
+        frontier
+    }
+
     pub fn add_position(&mut self, observed: Timestamp, position: u64) {
         self.by_clock.entry(observed.clock).or_default().pending.push(Reverse((observed.us, position)));
         self.across_clocks.pending.push(Reverse((observed.us + observed.max_skew_us, position)));

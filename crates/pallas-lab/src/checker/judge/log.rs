@@ -9,8 +9,9 @@ use crate::workload::Key;
 
 pub struct Log<'a> {
     pub preload_position: u64,
-    /// The entries at consecutive positions after `preload_position`.
+    /// The entries after `preload_position`, in order. Only those of unlisted collections lie between them.
     pub items: Vec<&'a LogItem>,
+    last_position: u64,
     items_by_key: HashMap<&'a Key, Vec<&'a LogItem>>,
     /// When the last page was requested. `items` holds every write that was saved earlier.
     collected: Option<Timestamp>,
@@ -18,9 +19,15 @@ pub struct Log<'a> {
 
 impl<'a> Log<'a> {
     pub fn assemble(history: &'a History, preload_position: u64, observations: &mut Observations) -> Self {
-        let mut log = Self { preload_position, items: Vec::new(), items_by_key: HashMap::new(), collected: None };
+        let (items, items_by_key, collected) = Default::default();
+        let mut log = Self { preload_position, items, last_position: preload_position, items_by_key, collected };
         let mut copies_by_position = BTreeMap::<u64, Vec<&LogItem>>::new();
         for (time, event) in &history.events {
+            if let Event::UnlistedChanges { positions } = event {
+                for &position in positions.iter().filter(|position| **position > preload_position) {
+                    copies_by_position.entry(position).or_default();
+                }
+            }
             let Event::Changes { sent_us, page } = event else { continue };
             for item in page.items.iter().filter(|item| item.position > preload_position) {
                 copies_by_position.entry(item.position).or_default().push(item);
@@ -39,10 +46,13 @@ impl<'a> Log<'a> {
                 log.collected = None;
                 break;
             }
-            observations.add(Check::StableLog, copies.iter().all(|copy| *copy == copies[0]), || {
-                format!("position {position} has different entries: {copies:?}")
-            });
-            log.push_item(copies[0]);
+            log.last_position = position;
+            if let Some(&item) = copies.first() {
+                observations.add(Check::StableLog, copies.iter().all(|copy| *copy == item), || {
+                    format!("position {position} has different entries: {copies:?}")
+                });
+                log.push_item(item);
+            }
         }
         log
     }
@@ -55,11 +65,12 @@ impl<'a> Log<'a> {
     }
 
     pub fn get_last_position(&self) -> u64 {
-        self.preload_position + self.items.len() as u64
+        self.last_position
     }
 
-    pub fn get_item(&self, position: u64) -> Option<&'a LogItem> {
-        self.items.get(position.checked_sub(self.preload_position + 1)? as usize).copied()
+    /// Returns the entries after the position `after`.
+    pub fn get_items_after(&self, after: u64) -> &[&'a LogItem] {
+        &self.items[self.items.partition_point(|item| item.position <= after)..]
     }
 
     /// The entries of `key`, without `lost` placeholders.

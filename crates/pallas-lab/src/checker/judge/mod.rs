@@ -2,16 +2,21 @@
 
 mod corruption;
 mod devices;
+mod downloads;
 mod frontier;
+mod lists;
 mod log;
 mod overlay;
 mod read;
 mod reads;
 mod record_history;
 mod servers;
+mod streams;
 mod versions;
 mod writes;
 
+use self::frontier::Frontier;
+use self::lists::ListJudge;
 use self::log::Log;
 use self::reads::ReadJudge;
 use self::servers::Servers;
@@ -32,9 +37,13 @@ pub fn judge_history(history: &History, preload: &PreloadModel) -> Verdict {
     let mut writes = Writes::collect(history, &mut observations);
     writes.match_log(&log, &mut observations);
     writes.check_receipts(&log, &servers, &mut observations);
-    let reads = devices::check_devices(history, &writes, &log, &servers, &mut observations);
-    let versions = Versions::replay(&log, &writes, &reads, preload, &mut observations);
+    let (reads, listings) = devices::check_devices(history, &writes, &log, &servers, &mut observations);
+    let versions = Versions::replay(&log, &writes, &reads, &listings, preload, &mut observations);
     ReadJudge::new(&log, &writes, &versions, &servers).check_operations(&reads, &mut observations);
+    let lists = ListJudge { log: &log, writes: &writes, versions: &versions, catalog: &preload.catalog };
+    lists.check_pages(&listings, Frontier::new(&writes, &servers), &mut observations);
+    downloads::check_downloads(history, &log, &versions, Frontier::new(&writes, &servers), &mut observations);
+    streams::check_streams(history, &log, &mut observations);
     record_history::check_histories(history, &log, preload, &mut observations);
     observations.into_verdict()
 }

@@ -1,8 +1,10 @@
-//! A read to judge, with the earlier writes of its device.
+//! A read or a page to judge, with the earlier writes of its device.
+
+use std::collections::BTreeMap;
 
 use super::writes::WriteIndex;
 use crate::checker::history::Timestamp;
-use crate::checker::{Consistency, ReadReply};
+use crate::checker::{Consistency, ListQuery, ReadReply, RecordPage};
 use crate::workload::Key;
 
 /// A write of the reading device to the key that it read.
@@ -25,4 +27,14 @@ pub struct Read<'a> {
     pub reply: &'a ReadReply,
     /// Empty for a confirmed read, which has no overlay.
     pub own_writes: Vec<OwnWrite>,
+}
+
+pub struct Listing<'a> {
+    pub node: &'a str,
+    pub sent: Timestamp,
+    pub received: Timestamp,
+    pub query: &'a ListQuery,
+    pub page: &'a RecordPage,
+    /// Empty for a search, which is confirmed.
+    pub own_writes: BTreeMap<&'a Key, Vec<OwnWrite>>,
 }

@@ -34,12 +34,7 @@ pub struct ReadJudge<'a> {
 
 impl<'a> ReadJudge<'a> {
     pub fn new(log: &'a Log<'a>, writes: &'a Writes<'a>, versions: &'a Versions<'a>, servers: &'a Servers) -> Self {
-        let mut frontier = Frontier::default();
-        let receipts =
-            writes.all.iter().flat_map(|write| &write.receipts).map(|receipt| (receipt.received, receipt.position));
-        for (observed, position) in receipts.chain(servers.saved_positions.iter().copied()) {
-            frontier.add_position(observed, position);
-        }
+        let frontier = Frontier::new(writes, servers);
         Self { log, writes, versions, servers, frontier, first_read_values: HashMap::new() }
     }
 
@@ -79,7 +74,7 @@ impl<'a> ReadJudge<'a> {
     fn check_answer(&mut self, read: &Read<'a>, answer: &ReadAnswer, observations: &mut Observations) {
         let is_confirmed = read.consistency == Consistency::Confirmed || answer.source == Source::Confirmed;
         let min_position = if is_confirmed { self.frontier.advance_to(read.sent) } else { 0 };
-        let candidates = self.versions.list_candidates(read.key, min_position, read.received);
+        let candidates = &*self.versions.list_candidates(read.key, min_position, read.received);
         let judgement = match (read.consistency, answer.source) {
             (Consistency::Confirmed, Source::Confirmed) => self.linearize_read(read, answer, candidates),
             (Consistency::Confirmed, _) | (Consistency::Available, Source::Stale) => Judgement::Violated,
@@ -99,15 +94,9 @@ impl<'a> ReadJudge<'a> {
     }
 
     fn linearize_read(&mut self, read: &Read<'a>, answer: &ReadAnswer, candidates: &[Version]) -> Judgement {
-        let matches_answer = |candidate: &&Version| {
-            let is_version_equal = match (answer.version, candidate.state.version) {
-                (None, _) => answer.value.is_none(),
-                (Some(actual), Some(expected)) => actual == expected,
-                (Some(actual), None) => actual <= candidate.start_position,
-            };
-            is_version_equal && candidate.state.content.allows_value(answer.value)
+        let Some(version) = candidates.iter().find(|version| version.allows_answer(answer)) else {
+            return Judgement::Violated;
         };
-        let Some(version) = candidates.iter().find(matches_answer) else { return Judgement::Violated };
         self.frontier.add_position(read.received, version.start_position);
         if version.state.content != Content::Unknown {
             return Judgement::Passed;

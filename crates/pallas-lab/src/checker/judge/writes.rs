@@ -1,13 +1,13 @@
 //! Joins each write request with its responses and its log entry, and checks "exactly once".
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::fmt;
 
 use super::log::Log;
 use super::servers::Servers;
 use crate::checker::history::{History, Timestamp};
 use crate::checker::verdict::Observations;
-use crate::checker::{Check, Event, LogItem, Outcome, RequestId, ValueDigest, WriteReply, WriteRequest};
+use crate::checker::{Check, Event, KeyPrefix, LogItem, Outcome, RequestId, ValueDigest, WriteReply, WriteRequest};
 use crate::workload::{Key, Operation};
 
 /// The HTTP statuses that promise that a write did not enter the outbox. After any other error it may have.
@@ -94,7 +94,7 @@ pub struct Writes<'a> {
     by_request: HashMap<(usize, RequestId), WriteIndex>,
     by_write_id: HashMap<&'a str, WriteIndex>,
     by_position: HashMap<u64, WriteIndex>,
-    by_device_and_key: HashMap<(&'a str, &'a Key), Vec<WriteIndex>>,
+    by_device_and_key: HashMap<&'a str, BTreeMap<&'a Key, Vec<WriteIndex>>>,
 }
 
 impl<'a> Writes<'a> {
@@ -103,7 +103,8 @@ impl<'a> Writes<'a> {
         for &(time, ref event) in &history.events {
             if let Event::WriteSent(request) = event {
                 writes.by_request.insert((time.clock, request.request), writes.all.len());
-                writes.by_device_and_key.entry((&request.device, &request.key)).or_default().push(writes.all.len());
+                let by_key = writes.by_device_and_key.entry(&request.device).or_default();
+                by_key.entry(&request.key).or_default().push(writes.all.len());
                 writes.all.push(Write::new(request, time));
             } else if let Event::WriteReply { request, reply } = event
                 && let Some(index) = writes.find_request(time, *request)
@@ -132,8 +133,15 @@ impl<'a> Writes<'a> {
 
     /// The writes of `device` and its clones to `key` that were not refused, in the order of their requests.
     pub fn list_own(&self, device: &'a str, key: &'a Key) -> impl Iterator<Item = WriteIndex> {
-        let indexes = self.by_device_and_key.get(&(device, key)).into_iter().flatten().copied();
-        indexes.filter(|&index| !self.all[index].is_refused)
+        let indexes = self.by_device_and_key.get(device).and_then(|by_key| by_key.get(key));
+        indexes.into_iter().flatten().copied().filter(|&index| !self.all[index].is_refused)
+    }
+
+    /// Returns those of `keys` that `device` or its clones write at any time.
+    pub fn list_own_keys(&self, device: &str, keys: &KeyPrefix) -> Vec<&'a Key> {
+        let Some(by_key) = self.by_device_and_key.get(device) else { return Vec::new() };
+        let later_keys = by_key.range::<Key, _>(keys.get_first_key()..).map(|(key, _)| *key);
+        later_keys.take_while(|key| keys.contains_key(key)).collect()
     }
 
     /// Sets `logged` of each write. An entry with an id that no client saw must equal a request without a response.
@@ -176,7 +184,7 @@ impl<'a> Writes<'a> {
         for write in &self.all {
             for &Receipt { received, position, outcome } in &write.receipts {
                 let logged = write.logged.map(|item| (item.position, item.outcome));
-                let judgement = if logged.is_none() && log.get_item(position).is_none() {
+                let judgement = if logged.is_none() && position > log.get_last_position() {
                     log.limit_judgement(false, received)
                 } else {
                     (logged == Some((position, outcome))).into()

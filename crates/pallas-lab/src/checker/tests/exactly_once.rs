@@ -110,6 +110,34 @@ fn gap_or_change_in_the_log_is_caught() {
     }
 }
 
+/// Saves writes at the positions 1 and 3. The positions 2 and 4 are missing from the change feed.
+fn create_script_with_gaps(unlisted_positions: &[u64]) -> Script {
+    let mut script = Script::new();
+    script.save_write("a", Put, "x", 1);
+    let system_write = script.send_write("system", Put, "y", 1);
+    script.commit_write(system_write);
+    script.save_write("a", Put, "x", 2);
+    script.log.remove(1);
+    script.sample_server_at("primary", ServerState::Serving, 1, 4);
+    script.record(Event::UnlistedChanges { positions: unlisted_positions.to_vec() });
+    script
+}
+
+#[test]
+fn only_an_entry_of_an_unlisted_collection_explains_a_gap() {
+    let verdict = create_script_with_gaps(&[2, 4]).assert_violations(&[]);
+    assert_eq!(get_report(&verdict, Check::SavedWriteLogged).passed, 2);
+    create_script_with_gaps(&[4]).assert_violations(&[Check::StableLog]);
+    create_script_with_gaps(&[2]).assert_violations(&[Check::SavedPositionLogged]);
+}
+
+#[test]
+fn saved_write_whose_position_has_an_unlisted_entry_is_caught() {
+    let mut script = create_script_with_gaps(&[2, 3, 4]);
+    script.log.pop();
+    script.assert_violations(&[Check::SavedWriteLogged]);
+}
+
 #[test]
 fn outcome_must_equal_the_models() {
     for (op, id, outcome, is_correct) in [
