@@ -39,7 +39,7 @@ use self::layout::{FORMAT, Layout, Section};
 pub use self::phrases::PhraseSet;
 pub use self::report::ColumnReport;
 pub use self::stored_dictionary::measure_dictionary_tables;
-pub use self::training::{DictionaryBuilder, MIN_DICTIONARY_SEGMENT_SIZE, MIN_SECTIONED_SEGMENT_SIZE};
+pub use self::training::{DictionaryBuilder, MIN_DICTIONARY_SEGMENT_SIZE, MIN_SECTIONED_SEGMENT_SIZE, TrainingLimits};
 use crate::compression::{compress, decompress};
 use crate::entry::LogEntry;
 use crate::hash::Hash;

@@ -2,10 +2,12 @@
 
 use std::collections::{HashMap, HashSet};
 use std::iter::Peekable;
+use std::sync::Arc;
 
 use itertools::Itertools;
 use pallas_codec::block::{
-    Dictionary, DictionaryBuilder, MIN_DICTIONARY_SEGMENT_SIZE, TARGET_BLOCK_RAW_SIZE, encode_rows, get_raw_size,
+    Dictionary, DictionaryBuilder, MIN_DICTIONARY_SEGMENT_SIZE, TARGET_BLOCK_RAW_SIZE, TrainingLimits, encode_rows,
+    get_raw_size,
 };
 use pallas_codec::entry::{LogEntry, WritePosition};
 use pallas_codec::hash::Hash;
@@ -94,7 +96,7 @@ impl<'a> SegmentBuilder<'a> {
         }
     }
 
-    pub fn build_segment(&self, max_block_bytes: u64, sink: StripeSink<'_>) -> Result<(Segment, BuiltSegment)> {
+    pub fn build_segment(&self, max_block_bytes: u64, sink: StripeSink<'_>) -> Result<(Arc<Segment>, BuiltSegment)> {
         let Self { files, view, priority, .. } = *self;
         // A merge that filled the disk would stop live writes.
         files.check_free_space(self.list_input_blocks().map(Block::estimate_copy_size).sum())?;
@@ -130,11 +132,19 @@ impl<'a> SegmentBuilder<'a> {
         blocks: Vec<Block>,
         dictionary_parts: Vec<DictionaryPart>,
         values: Vec<ExternalValue>,
-    ) -> Result<(Segment, BuiltSegment)> {
+    ) -> Result<(Arc<Segment>, BuiltSegment)> {
         let (Self { files, view, priority, .. }, input_stripes) = (self, self.list_input_stripes());
         let has_gaps = self.inputs.iter().any(|segment| segment.has_gaps);
-        let segment = Segment::assemble(self.positions.clone(), has_gaps, blocks, dictionary_parts, values)?;
-        SegmentIndexer { files, view, segment: &segment, priority: *priority }.prepare_indexes(&Default::default())?;
+        let segment = Arc::new(Segment::assemble(self.positions.clone(), has_gaps, blocks, dictionary_parts, values)?);
+        let mut view = View::clone(view);
+        // The staged blocks are deleted by now, so the indexer reads the result in their place.
+        if let [sealed @ .., last] = &view.segments[..]
+            && last.list_blocks().any(|block| block.file.name.kind == FileKind::Staged)
+        {
+            view.segments = sealed.iter().chain([&segment]).cloned().collect();
+        }
+        SegmentIndexer { files, view: &view, segment: &segment, priority: *priority }
+            .prepare_indexes(&Default::default())?;
         let mark_reuse =
             |stripe: BuiltStripe| BuiltStripe { is_reused: input_stripes.contains(&stripe.hash), ..stripe };
         let stripes = list_stripes(&segment).map(mark_reuse).sorted_by_key(|stripe| stripe.is_attachment).collect();
@@ -167,7 +177,11 @@ impl<'a> SegmentBuilder<'a> {
             return Ok(None);
         }
         release_free_memory();
-        let builder = DictionaryBuilder::new(raw_bytes);
+        let is_seal = self.view.tail.overlaps_positions(self.positions);
+        let builder = DictionaryBuilder::with_limits(
+            raw_bytes,
+            if is_seal { TrainingLimits::QUICK } else { TrainingLimits::FULL },
+        );
         let builder = if cfg!(test) { builder.with_sections(true) } else { builder };
         let contents = BlockSplitter {
             entries: self.scan_entries(false).peekable(),
@@ -198,12 +212,8 @@ impl<'a> SegmentBuilder<'a> {
 
     /// Yields the new segment's entries in order of key and position. Only opaque external values are left empty.
     fn scan_entries(&self, is_last_scan: bool) -> Rows<'_, LogEntry> {
-        let runs = self.inputs.iter().flat_map(|segment| {
-            // The indexer may read the inputs again.
-            let is_last_use =
-                is_last_scan && self.view.indexes.is_empty() && segment.positions.end() <= self.positions.end();
-            segment.list_runs().map(move |blocks| scan_blocks(self.files, blocks, is_last_use))
-        });
+        let runs = self.inputs.iter().flat_map(|segment| segment.list_runs());
+        let runs = runs.map(|blocks| scan_blocks(self.files, blocks, is_last_scan));
         let tail = Some(&self.view.tail).filter(|tail| tail.overlaps_positions(self.positions));
         let entries = merge_rows(runs.chain(tail.map(|tail| tail.scan_in_key_order())), is_entry_before);
         Box::new(entries.filter_map_ok(|entry| self.filter_entry(entry)).fuse().map(|entry| {

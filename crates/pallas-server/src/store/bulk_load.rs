@@ -122,11 +122,8 @@ impl RecordStore {
         let sealed_position = self.get_sealed_position();
         let has_own_segments = |staging: &Staging| sealed_position <= staging.planned_position;
         slot.take_if(|staging| has_own_segments(staging) && staging.get_position() <= sealed_position);
-        if let Some(staging) = slot.as_mut().filter(|staging| has_own_segments(staging))
-            && let Err(error) = staging.drop_sealed_runs(&self.shared.files, &self.shared.get_view())
-        {
-            // The runs stay, and only the bulk load can fail because of them.
-            tracing::warn!(%error, "cannot drop the sealed runs of a bulk load");
+        if let Some(staging) = slot.as_mut().filter(|staging| has_own_segments(staging)) {
+            staging.drop_sealed_runs(sealed_position);
         }
         Ok(self.shared.files.remove_unused_files(FileKind::Staged)?)
     }

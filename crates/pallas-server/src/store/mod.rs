@@ -32,6 +32,7 @@ mod sealing;
 mod segment;
 mod shared;
 mod snapshots;
+mod staged_run;
 mod staging;
 mod stripe;
 mod table;

@@ -1,11 +1,12 @@
 //! The page, the unit in which local files are compressed, encrypted and read. See docs/formats/server-store.md.
 
+use pallas_codec::compression::{compress, decompress};
 use pallas_codec::keyring::Keyring;
 use ring::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::file_name::FileName;
+use super::file_name::{FileKind, FileName};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(super) struct PageLocation {
@@ -16,20 +17,29 @@ pub(super) struct PageLocation {
 }
 
 /// Encodes the pages of one file. A page authenticates only in its own file and at its own offset.
-pub(super) struct PageCodec(LessSafeKey);
+pub(super) struct PageCodec {
+    key: LessSafeKey,
+    /// Temporary files are read in sequence, and may hold a whole import. zstd makes them half as large as LZ4 does.
+    uses_zstd: bool,
+}
 
 impl PageCodec {
     pub fn new(keyring: &Keyring, name: FileName) -> Self {
         let file_key = keyring.get_current_key().derive_subkey(&format!("pallas page file {name}"));
-        Self(LessSafeKey::new(UnboundKey::new(&AES_256_GCM, &file_key.0).expect("AES-256 takes a 32-byte key")))
+        let key = LessSafeKey::new(UnboundKey::new(&AES_256_GCM, &file_key.0).expect("AES-256 takes a 32-byte key"));
+        Self { key, uses_zstd: name.kind == FileKind::Staged }
     }
 
     /// Appends the page of the serialized value `raw` to `file`.
     pub fn append_page(&self, raw: &[u8], file: &mut Vec<u8>) -> PageLocation {
         let offset = file.len() as u64;
         let nonce: [u8; NONCE_LEN] = rand::random();
-        let mut body = lz4::block::compress(raw, None, false).expect("a page is below LZ4's limit of 2 GB");
-        self.0
+        let mut body = if self.uses_zstd {
+            compress(raw)
+        } else {
+            lz4::block::compress(raw, None, false).expect("a page is below LZ4's limit of 2 GB")
+        };
+        self.key
             .seal_in_place_append_tag(Nonce::assume_unique_for_key(nonce), Aad::from(offset.to_le_bytes()), &mut body)
             .expect("a page is below AES-GCM's limit of 64 GiB");
         file.extend_from_slice(&nonce);
@@ -41,7 +51,12 @@ impl PageCodec {
     pub fn decode_page<T: DeserializeOwned>(&self, location: PageLocation, stored: &mut [u8]) -> Option<T> {
         let (nonce, body) = stored.split_first_chunk_mut()?;
         let nonce = Nonce::assume_unique_for_key(*nonce);
-        let compressed = self.0.open_in_place(nonce, Aad::from(location.offset.to_le_bytes()), body).ok()?;
-        postcard::from_bytes(&lz4::block::decompress(compressed, Some(location.raw_size.try_into().ok()?)).ok()?).ok()
+        let compressed = self.key.open_in_place(nonce, Aad::from(location.offset.to_le_bytes()), body).ok()?;
+        let raw = if self.uses_zstd {
+            decompress(compressed, location.raw_size as usize).ok()?
+        } else {
+            lz4::block::decompress(compressed, Some(location.raw_size.try_into().ok()?)).ok()?
+        };
+        postcard::from_bytes(&raw).ok()
     }
 }

@@ -5,6 +5,7 @@
 //! the old dictionary is gone.
 
 use std::collections::HashSet;
+use std::sync::Arc;
 
 use itertools::Itertools;
 use pallas_codec::block::{Dictionary, PhraseSet, read_dictionary_hash};
@@ -30,7 +31,7 @@ pub(super) struct SegmentRewriter<'a> {
 
 impl<'a> SegmentRewriter<'a> {
     /// Replaces at least one block, and more while the new stripes take at most about `max_bytes`.
-    pub fn rewrite_segment(&self, max_bytes: u64, sink: StripeSink<'_>) -> Result<(Segment, BuiltSegment)> {
+    pub fn rewrite_segment(&self, max_bytes: u64, sink: StripeSink<'_>) -> Result<(Arc<Segment>, BuiltSegment)> {
         let Self { builder, segment, .. } = *self;
         if segment.list_runs().count() > 1 {
             return builder.build_segment(max_bytes, sink);

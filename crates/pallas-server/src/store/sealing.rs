@@ -19,6 +19,7 @@ use super::file_name::{FileKind, FileName};
 use super::ingest::BlockForm;
 use super::rewriter::SegmentRewriter;
 use super::segment::{Segment, compute_segment_id};
+use super::staged_run::evaluate_runs;
 use super::stripe::StripeSink;
 use super::view::View;
 use super::{PositionRange, RecordStore, get_next_position};
@@ -65,21 +66,22 @@ impl RecordStore {
         positions: PositionRange,
         erased_values: &ErasedValues,
         sink: StripeSink<'_>,
-        build: impl Fn(&SegmentBuilder<'_>, StripeSink<'_>) -> Result<(Segment, BuiltSegment)>,
+        build: impl Fn(&SegmentBuilder<'_>, StripeSink<'_>) -> Result<(Arc<Segment>, BuiltSegment)>,
     ) -> Result<BuiltSegment> {
-        let mut view = self.shared.get_view();
-        if *positions.end() > view.get_position()
-            && let Some(staging) = &*self.staging.lock()
-        {
-            view = Arc::new(staging.view.clone());
-        }
+        let view = self.shared.get_view();
+        let is_staged = *positions.end() > view.get_position();
+        let staged_runs = is_staged.then(|| Some(self.staging.lock().as_ref()?.runs.clone())).flatten();
         let new_stripes = Mutex::new(Vec::new());
         let sink = |hash, stripe| {
             new_stripes.lock().push(hash);
             sink(hash, stripe)
         };
-        let builder = SegmentBuilder::new(&self.shared.files, &view, &positions, erased_values);
-        let result = self.shared.run_with_repair(|| build(&builder, &sink));
+        let result = self.shared.run_with_repair(|| {
+            let staged_view = staged_runs.as_ref().map(|runs| evaluate_runs(&self.shared, &view, runs, &positions));
+            let staged_view = staged_view.transpose()?;
+            let view = staged_view.as_ref().unwrap_or(&view);
+            build(&SegmentBuilder::new(&self.shared.files, view, &positions, erased_values), &sink)
+        });
         if result.is_err() {
             // The server needs free space to commit, and only a commit leads to `retain_stripes`.
             for (id, kind) in itertools::iproduct!(new_stripes.into_inner(), FileKind::STRIPE_KINDS) {
@@ -88,7 +90,7 @@ impl RecordStore {
         }
         let (segment, description) = result?;
         let mut built_segments = self.built_segments.lock();
-        built_segments.push_front(Arc::new(segment));
+        built_segments.push_front(segment);
         built_segments.truncate(MAX_BUILT_SEGMENTS);
         Ok(description)
     }

@@ -28,9 +28,38 @@ pub const MIN_SECTIONED_SEGMENT_SIZE: u64 = 64 << 20;
 
 const VALID_TABLE: &str = "a table that was just encoded is within its limits";
 
+/// How much of a segment the training reads.
+#[derive(Clone, Copy)]
+pub struct TrainingLimits {
+    min_sample_size: f64,
+    max_sample_size: f64,
+    /// The schema is that of this many raw bytes, from the start of every run of the sample.
+    schema_sample_size: usize,
+    /// Plans are chosen on sections with this many cells and observations together. Each takes 17 bytes.
+    planning_event_count: usize,
+}
+
+impl TrainingLimits {
+    pub const FULL: Self = Self {
+        min_sample_size: 600e6,
+        max_sample_size: 2e9,
+        schema_sample_size: 48 << 20,
+        planning_event_count: 8 << 20,
+    };
+    /// For a segment that writes wait for and that a merge will replace. At 100 MB, training takes a third of the time,
+    /// and the segment is 1.4% larger.
+    pub const QUICK: Self = Self {
+        min_sample_size: 40e6,
+        max_sample_size: 40e6,
+        schema_sample_size: 8 << 20,
+        planning_event_count: 2 << 20,
+    };
+}
+
 /// Collects what a segment's blocks have in common. Several threads may add entries at once.
 pub struct DictionaryBuilder {
     has_sections: bool,
+    limits: TrainingLimits,
     identifiers: Mutex<IdentifierCollector>,
     timeline: Mutex<TimelineCollector>,
     passages: PassageCollector,
@@ -40,12 +69,17 @@ pub struct DictionaryBuilder {
 impl DictionaryBuilder {
     /// `segment_raw_size` sets the sampling rate, and may be an estimate.
     pub fn new(segment_raw_size: u64) -> Self {
+        Self::with_limits(segment_raw_size, TrainingLimits::FULL)
+    }
+
+    pub fn with_limits(segment_raw_size: u64, limits: TrainingLimits) -> Self {
         Self {
+            limits,
             has_sections: segment_raw_size >= MIN_SECTIONED_SEGMENT_SIZE,
             identifiers: Mutex::default(),
             timeline: Mutex::default(),
             passages: PassageCollector::new(segment_raw_size),
-            sampler: Sampler::new(segment_raw_size),
+            sampler: Sampler::new(segment_raw_size, limits),
         }
     }
 
@@ -79,7 +113,7 @@ impl DictionaryBuilder {
             authors: authors.iter().map(|(author, _)| author.clone()).collect(),
             ..Dictionary::default()
         };
-        let (schema, styles) = collect_schema(&dictionary, &sample);
+        let (schema, styles) = collect_schema(&dictionary, &sample, self.limits);
         dictionary.sections.set_schema(schema.decode().expect(VALID_TABLE));
         dictionary.sections.styles = styles.into_iter().collect();
         let mut survey = survey_sample(&dictionary, &sample);
@@ -98,7 +132,7 @@ impl DictionaryBuilder {
             (tables.templates, tables.identifiers) = survey.select_shared_items(&dictionary.language, sample.share);
             // The timeline comes last, so that its memory and that of the language model's training do not add up.
             stored.decode_timeline(&mut dictionary).expect(VALID_TABLE);
-            stored.sections = Some(train_section_tables(dictionary, tables, schema, &sample));
+            stored.sections = Some(train_section_tables(dictionary, tables, schema, &sample, self.limits));
         }
         stored.encode()
     }
@@ -110,9 +144,10 @@ fn train_section_tables(
     tables: SectionTables,
     schema: StoredSchema,
     sample: &Sample,
+    limits: TrainingLimits,
 ) -> StoredSectionTables {
     let [styles, templates] = [&tables.styles, &tables.templates].map(|texts| StoredTexts::encode(&dictionary, texts));
     let identifiers = StoredIdentifiers::encode(tables.identifiers.iter().copied());
     (dictionary.sections, dictionary.plan_cache) = (tables, Default::default());
-    StoredSectionTables { schema, styles, templates, identifiers, models: train_models(&dictionary, sample) }
+    StoredSectionTables { schema, styles, templates, identifiers, models: train_models(&dictionary, sample, limits) }
 }

@@ -1,6 +1,6 @@
 //! Trains the static models of a segment's columns.
 
-use super::Sample;
+use super::{Sample, TrainingLimits};
 use crate::block::Dictionary;
 use crate::block::columns::CellWriter;
 use crate::block::columns::static_model::StoredModels;
@@ -8,14 +8,11 @@ use crate::block::columns::symbol_counter::SymbolCounter;
 use crate::block::encoder::Encoder;
 use crate::block::planner::Sampling;
 
-/// Plans are chosen on sections with this many cells and observations together. Each takes 17 bytes.
-const MAX_PLANNING_EVENT_COUNT: usize = 8 << 20;
-
 /// Chooses plans on a part of `sample`, then counts their symbols in all of it.
-pub fn train_models(dictionary: &Dictionary, sample: &Sample) -> StoredModels {
+pub fn train_models(dictionary: &Dictionary, sample: &Sample, limits: TrainingLimits) -> StoredModels {
     let (mut encoder, mut cells, mut raw_size) = (Encoder::new(dictionary), CellWriter::default(), 0);
     for run in &sample.runs {
-        if cells.get_event_count() >= MAX_PLANNING_EVENT_COUNT {
+        if cells.get_event_count() >= limits.planning_event_count {
             break;
         }
         encoder.for_each_section(&run.decode_entries(), |encoder, _| cells.append_section(&encoder.cells));

@@ -5,15 +5,14 @@ use std::collections::BTreeMap;
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::TrainingLimits;
 use crate::block::encoder::{Encoder, split_records};
 use crate::block::parallel::map_with_state;
 use crate::block::{Dictionary, TARGET_BLOCK_RAW_SIZE, encode_rows, split_blocks, sum_raw_size};
 use crate::entry::LogEntry;
 
 const RUN_SIZE: usize = 1 << 20;
-/// The limits of the sample. A segment above `MIN_RAW_SIZE` is sampled at no more than `MAX_SHARE`.
-const MIN_RAW_SIZE: f64 = 600e6;
-const MAX_RAW_SIZE: f64 = 2e9;
+/// A larger segment than [`TrainingLimits::min_sample_size`] is sampled at no more than this share.
 const MAX_SHARE: f64 = 0.3;
 const MAX_COMPRESSED_SIZE: usize = 192 << 20;
 
@@ -42,8 +41,8 @@ pub struct Sampler {
 }
 
 impl Sampler {
-    pub fn new(segment_raw_size: u64) -> Self {
-        let raw_size = (MAX_SHARE * segment_raw_size as f64).clamp(MIN_RAW_SIZE, MAX_RAW_SIZE);
+    pub fn new(segment_raw_size: u64, limits: TrainingLimits) -> Self {
+        let raw_size = (MAX_SHARE * segment_raw_size as f64).clamp(limits.min_sample_size, limits.max_sample_size);
         Self { max_hash: (raw_size / segment_raw_size as f64 * u64::MAX as f64) as u64, sampled: Mutex::default() }
     }
 

@@ -4,7 +4,7 @@ use foldhash::HashMap;
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::Sample;
+use super::{Sample, TrainingLimits};
 use crate::block::dictionary::language::LanguageModel;
 use crate::block::dictionary::{Dictionary, SharedList};
 use crate::block::encoder::{Encoder, SampledTemplate};
@@ -12,8 +12,6 @@ use crate::block::parallel::map_in_parallel;
 use crate::block::schema::{PathId, StoredSchema};
 use crate::block::{split_blocks, sum_raw_size};
 
-/// The schema is that of this many raw bytes, from the start of every run.
-const SCHEMA_SAMPLE_SIZE: usize = 48 << 20;
 const RUNS_PER_BATCH: usize = 16;
 /// Bound the memory of a survey.
 const MAX_COUNTED_ITEMS: usize = 3 << 19;
@@ -36,11 +34,15 @@ fn create_sampling_encoder(dictionary: &Dictionary) -> Encoder<'_> {
 }
 
 /// Returns the schema and the container styles of a part of `sample`.
-pub fn collect_schema(dictionary: &Dictionary, sample: &Sample) -> (StoredSchema, Vec<Vec<u8>>) {
+pub fn collect_schema(
+    dictionary: &Dictionary,
+    sample: &Sample,
+    limits: TrainingLimits,
+) -> (StoredSchema, Vec<Vec<u8>>) {
     let (mut encoder, mut raw_size) = (create_sampling_encoder(dictionary), 0);
     let heads = sample.runs.chunks(RUNS_PER_BATCH).flat_map(|runs| {
         map_in_parallel(runs, |run| {
-            split_blocks(&run.decode_entries(), SCHEMA_SAMPLE_SIZE / sample.runs.len()).next().map(<[_]>::to_vec)
+            split_blocks(&run.decode_entries(), limits.schema_sample_size / sample.runs.len()).next().map(<[_]>::to_vec)
         })
     });
     for entries in heads.flatten() {
@@ -48,7 +50,7 @@ pub fn collect_schema(dictionary: &Dictionary, sample: &Sample) -> (StoredSchema
         encoder.cells.clear();
         encoder.sampled_templates = Some(Vec::new());
         raw_size += sum_raw_size(&entries);
-        if raw_size >= 2 * SCHEMA_SAMPLE_SIZE {
+        if raw_size >= 2 * limits.schema_sample_size {
             break;
         }
     }

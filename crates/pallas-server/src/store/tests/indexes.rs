@@ -11,7 +11,8 @@ use pallas_wire::index::IndexCondition;
 use pallas_wire::query::{Query, QueryError, QueryResult, Record, RecordUpdate, Selection, SortOrder};
 
 use super::fixture::{Fixture, read_all_pages};
-use super::writes::{create_change, create_key};
+use super::writes::{create_change, create_key, generate_change};
+use crate::store::SegmentLayout;
 
 fn define_index(fixture: &mut Fixture, name: &str, field: &str) {
     let definition = format!(r#"{{"collection":"patients","field":"{field}","text":"words"}}"#);
@@ -224,4 +225,25 @@ fn the_words_of_a_large_text_under_a_long_id_are_sorted_in_several_runs() {
         fixture.store.install_segments(&fixture.listings).unwrap();
         assert_words_are_found(&fixture);
     }
+}
+
+#[test]
+fn a_bulk_load_indexes_its_records_although_it_has_deleted_its_runs() {
+    let mut fixture = Fixture::new(0);
+    ["name", "count"].into_iter().for_each(|field| define_index(&mut fixture, field, field));
+    fixture.seal_tail();
+    let changes = Vec::from_iter((0..1_500).map(|_| generate_change(&mut fixture.rng)));
+    let writes = Vec::from_iter(changes.into_iter().map(|change| fixture.admit_write(vec![change])));
+    let generation = fixture.store.get_staging_generation();
+    fixture.store.stage_writes(generation, writes).unwrap();
+    let segments = fixture.store.plan_staged_segments(generation, &Default::default(), SegmentLayout::Single).unwrap();
+    let temporary_directory = fixture.directory.path().join("temporary");
+
+    fixture.commit_build(segments[0].clone(), |store, sink| {
+        let built = store.build_segment(segments[0].clone(), sink).unwrap();
+        assert_eq!(std::fs::read_dir(&temporary_directory).unwrap().count(), 0);
+        built
+    });
+
+    assert_indexes_match_model(&fixture);
 }
