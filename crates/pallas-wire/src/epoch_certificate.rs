@@ -69,7 +69,7 @@ pub struct EpochCertificate {
 pub struct AbridgedCertificate {
     pub voter_sets_hash: Hash,
     /// Has no voter sets.
-    remainder: EpochCertificate,
+    pub(crate) remainder: EpochCertificate,
 }
 
 impl AbridgedCertificate {

@@ -1,11 +1,11 @@
 //! The key under which a store votes and holds fragments. It outlives the credential that it came from (rule I2).
 
 use pallas_codec::signing::SigningKey;
-use pallas_wire::acceptor_message::{AcceptorRequest, DeviceReport};
+use pallas_wire::acceptor_message::AcceptorRequest;
 use pallas_wire::epoch_certificate::Claim;
 use pallas_wire::identity::MemberKeyProof;
 use pallas_wire::ids::Member;
-use pallas_wire::message::{DeviceMessage, ServerBody};
+use pallas_wire::message::ServerBody;
 
 use super::records::{MembershipRecord, PromiseRecord, Record};
 use super::{Acceptor, AcceptorConfig};
@@ -44,13 +44,11 @@ pub(super) fn load_member_key(config: &AcceptorConfig, storage: &mut dyn Storage
 }
 
 impl Acceptor {
-    pub(super) fn create_report_message(&self, report: DeviceReport) -> DeviceMessage {
+    /// Returns `None` if the member key is that of the credential.
+    pub(super) fn create_member_key_proof(&self) -> Option<Box<MemberKeyProof>> {
         let credential_key = self.config.signing_key.public_key();
-        if self.member_key.public_key() == credential_key {
-            DeviceMessage::Report(report)
-        } else {
-            DeviceMessage::MemberReport(report, Box::new(MemberKeyProof::sign(&self.member_key, credential_key)))
-        }
+        (self.member_key.public_key() != credential_key)
+            .then(|| Box::new(MemberKeyProof::sign(&self.member_key, credential_key)))
     }
 
     /// Takes the credential's key as the member key once another device has the member key. A member key that is still a

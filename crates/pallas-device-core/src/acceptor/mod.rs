@@ -6,6 +6,7 @@
 
 mod member_key;
 mod records;
+mod revocations;
 mod succession;
 mod tail_store;
 
@@ -21,12 +22,14 @@ use pallas_wire::epoch_certificate::Claim;
 use pallas_wire::holder_message::{HolderRequest, HolderResponse};
 use pallas_wire::identity::{Peer, Site};
 use pallas_wire::ids::{ConnectionId, Epoch, Member, StoreId};
+use pallas_wire::message::revocations::RevocationCache;
 use pallas_wire::message::{DeviceBody, DeviceMessage, ServerBody, ServerMessage};
 use pallas_wire::register::{Membership, RegisterValue, Version};
 use pallas_wire::simulation::{Mutation, RareState};
 use pallas_wire::time::Instant;
 
 use self::records::{MembershipRecord, OriginalStoreId, PromiseRecord, Record, RetainedValue, ValueRecord};
+use self::revocations::{CACHED_LIST_COUNT, DeferredRequests};
 use self::succession::QuorumContact;
 use self::tail_store::TailStore;
 use crate::storage::{Storage, StorageError};
@@ -67,6 +70,7 @@ struct Session {
     reported_servers: Vec<(Arc<str>, Release)>,
     /// The same for [`AcceptorResponse::IncompatibleServers`].
     reported_incompatible_servers: Vec<Arc<str>>,
+    deferred: DeferredRequests,
 }
 
 #[derive(Debug)]
@@ -84,6 +88,7 @@ pub struct Acceptor {
     value: ValueRecord,
     retained_value: Option<RetainedValue>,
     membership: MembershipRecord,
+    revocation_cache: RevocationCache,
     tail: TailStore,
     sessions: BTreeMap<ConnectionId, Session>,
     certified_server: Option<CertifiedServer>,
@@ -122,6 +127,7 @@ impl Acceptor {
             value: Record::load(storage)?,
             retained_value: Record::load_if_intact(storage)?,
             membership: Record::load(storage)?,
+            revocation_cache: RevocationCache::new(CACHED_LIST_COUNT),
             tail: Record::load(storage)?,
             is_in_background: false,
             incompatible_servers: Vec::new(),
@@ -184,6 +190,7 @@ impl Acceptor {
                 reported_standbys: Vec::new(),
                 reported_servers: Vec::new(),
                 reported_incompatible_servers: Vec::new(),
+                deferred: DeferredRequests::default(),
             },
         );
     }
@@ -252,8 +259,22 @@ impl Acceptor {
                 let mut report = self.create_report(now, server_key, &probe);
                 // The membership tells such a server that it is too old (rule U2).
                 report.value.take_if(|value| !release.can_decode_values(value.membership.format_level));
-                self.messages.push_back((connection, self.create_report_message(report)));
+                let proof = self.create_member_key_proof();
+                let message = if release >= Release::V0_5 {
+                    self.revocation_cache.abridge_report(report, proof)
+                } else {
+                    DeviceMessage::from_report(report, proof)
+                };
+                self.messages.push_back((connection, message));
                 Ok(None)
+            }
+            ServerMessage::Abridged(request) => {
+                self.defer_request(connection, request);
+                self.resume_requests(now, storage, connection).map(|()| None)
+            }
+            ServerMessage::RevocationList(message) => {
+                self.handle_list_message(connection, message);
+                self.resume_requests(now, storage, connection).map(|()| None)
             }
             ServerMessage::Prefetch(request) => Ok(Some(Delivery::Prefetch(connection, request))),
             ServerMessage::Fenced { epoch, body } => {
@@ -344,6 +365,7 @@ impl Acceptor {
             AcceptorRequest::AcceptAndRetain(value) => Some(self.accept_value(storage, value, true)?),
             AcceptorRequest::UpdateMembership(membership) => {
                 self.update_membership(storage, &membership)?;
+                self.delete_unused_lists(storage)?;
                 None
             }
             AcceptorRequest::Append { extent, round, fragments, is_recovery } => {
@@ -402,6 +424,7 @@ impl Acceptor {
             } else if let (None, Some(replaced_value)) = (&self.retained_value, replaced_value) {
                 self.retained_value.insert(RetainedValue(replaced_value)).store(storage)?;
             }
+            self.delete_unused_lists(storage)?;
         }
         Ok(AcceptorResponse::Accepted(version))
     }
@@ -412,6 +435,13 @@ impl Acceptor {
         }
         self.membership = Some(Arc::new(membership.clone()));
         self.membership.store(storage)
+    }
+
+    /// Deletes the rows of the revocation lists that no record names.
+    fn delete_unused_lists(&self, storage: &mut dyn Storage) -> Result<(), StorageError> {
+        let values = self.value.iter().chain(self.retained_value.iter().map(|retained| &retained.0));
+        let memberships = values.map(|value| &value.membership).chain(self.membership.as_deref());
+        records::retain_lists(storage, &Vec::from_iter(memberships.map(|membership| &membership.revocations)))
     }
 
     fn get_value_version(&self) -> Version {

@@ -153,6 +153,7 @@ impl Acceptor {
             self.record.genesis = Some(certificate.membership.genesis);
             (self.record.certified, self.has_recovery_order) = (claim, certificate.order.is_some());
             self.update_membership(storage, &certificate.membership)?;
+            self.delete_unused_lists(storage)?;
             self.store_promise(storage, claim)?;
         }
         // Of two connections to one server, the device uses the newer, and the server follows it (rule S10).

@@ -6,6 +6,7 @@ mod handover;
 mod local_values;
 mod member_keys;
 mod needed_devices;
+mod revocations;
 mod status;
 mod store_copies;
 #[cfg(test)]
@@ -29,6 +30,7 @@ use pallas_wire::time::Instant;
 
 pub use self::administration::AdministrationError;
 use self::handover::Challenges;
+use self::revocations::RevocationLists;
 use self::store_copies::CopyProbes;
 use crate::archive::{ArchiveEvent, Prefetcher};
 use crate::config::{GenesisState, ServerConfig};
@@ -67,6 +69,7 @@ pub struct Server {
     fault_time: Instant,
     challenges: Challenges,
     copy_probes: CopyProbes,
+    revocation_lists: RevocationLists,
     next_tick: Instant,
 }
 
@@ -90,6 +93,7 @@ impl Server {
             fault_time: Instant::default(),
             challenges: Challenges::default(),
             copy_probes: CopyProbes::default(),
+            revocation_lists: RevocationLists::new(),
             next_tick: now + TICK_INTERVAL,
         };
         if let GenesisState::Stored(genesis) = genesis {
@@ -108,6 +112,7 @@ impl Server {
             self.check_restore_progress();
             self.separate_store_copies();
             self.separate_shared_keys();
+            self.resume_reports();
         }
         if self.context.archive.next_deadline().is_some_and(|deadline| deadline <= now) {
             self.context.archive.on_timer(now, &mut self.context.presence, &mut self.context.link);
@@ -164,6 +169,11 @@ impl Server {
     }
 
     pub fn poll_effect(&mut self) -> Option<Effect> {
+        self.poll_unabridged_effect().map(|effect| self.abridge_effect(effect))
+    }
+
+    /// For a driver that inspects the messages, and then calls [`Self::abridge_effect`] itself.
+    pub fn poll_unabridged_effect(&mut self) -> Option<Effect> {
         self.context.effects.pop_front()
     }
 
@@ -236,6 +246,8 @@ impl Server {
                     self.handle_report(connection, report);
                 }
             }
+            DeviceMessage::AbridgedReport(abridged) => self.handle_abridged_report(connection, abridged),
+            DeviceMessage::RevocationList(message) => self.handle_list_message(connection, message),
             DeviceMessage::RetainedValue(value) => {
                 self.context.sessions.entry(connection).and_modify(|session| session.retained_value = Some(value));
             }

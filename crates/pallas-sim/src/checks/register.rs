@@ -8,6 +8,7 @@ use pallas_wire::acceptor_message::AcceptorResponse;
 use pallas_wire::epoch_certificate::{AbridgedCertificate, Claim, EpochCertificate, Promise};
 use pallas_wire::genesis::Genesis;
 use pallas_wire::ids::{BranchId, CandidateId, Epoch, Member};
+use pallas_wire::message::revocations::AbridgedReport;
 use pallas_wire::message::{DeviceBody, DeviceMessage};
 use pallas_wire::register::{Membership, RegisterValue, Version};
 
@@ -73,6 +74,13 @@ impl RegisterMonitor {
     pub fn get_last_proposal(&self, epoch: Epoch) -> Option<&RegisterValue> {
         let versions = Version { epoch, counter: 0 }..Version { epoch, counter: u64::MAX };
         Some(&self.proposals.range(versions).next_back()?.1.value)
+    }
+
+    /// Requires that a device's `value` is the proposed one, whose revocations it may have received separately.
+    pub fn check_accepted_value(&self, environment: &mut Environment, value: &RegisterValue) {
+        let is_proposed = self.proposals.get(&value.version()).is_none_or(|proposal| *proposal.value == *value);
+        let description = format_args!("a device has value {} with other contents", Summary(&value.version()));
+        environment.require(Check::Rule("I5"), is_proposed || environment.fuzzing_probability.is_some(), description);
     }
 
     pub fn get_highest_certified_epoch(&self) -> Option<Epoch> {
@@ -213,7 +221,7 @@ impl RegisterMonitor {
 impl Statements {
     fn check_message(&mut self, environment: &mut Environment, member: Member, message: &DeviceMessage) {
         let description = format_args!("store {:?} contradicts itself: {}", member.store_id, Summary(message));
-        if let DeviceMessage::Report(report) = message {
+        if let DeviceMessage::Report(report) | DeviceMessage::AbridgedReport(AbridgedReport { report, .. }) = message {
             let is_monotonic = report.epochs.highest >= self.epoch && report.value_version >= self.accepted;
             environment.require(Check::Rule("R1"), is_monotonic, description);
             self.certified = report.epochs.certified;

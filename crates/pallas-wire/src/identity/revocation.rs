@@ -1,7 +1,9 @@
 //! Signed revocations (rule I4).
 
 use std::collections::BTreeMap;
+use std::sync::{Arc, OnceLock};
 
+use pallas_codec::hash::Hash;
 use pallas_codec::signing::{PublicKey, Signature, SigningKey};
 use serde::{Deserialize, Serialize};
 
@@ -62,11 +64,51 @@ struct SignerGroup {
     signatures: BTreeMap<PublicKey, Signature>,
 }
 
-/// The revocations that the register carries. The list only grows.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct RevocationList(Vec<SignerGroup>);
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+struct ListContent {
+    groups: Vec<SignerGroup>,
+    #[serde(skip)]
+    hash: OnceLock<Hash>,
+}
+
+/// The revocations that the register carries. The list only grows. A clone takes constant time.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct RevocationList(Arc<ListContent>);
+
+impl Eq for RevocationList {}
+
+impl PartialEq for RevocationList {
+    fn eq(&self, other: &Self) -> bool {
+        self.get_hash() == other.get_hash()
+    }
+}
 
 impl RevocationList {
+    /// The hash covers only the revoked keys, so it depends neither on their order nor on who has signed.
+    pub fn get_hash(&self) -> Hash {
+        *self.0.hash.get_or_init(|| {
+            let mut keys = Vec::from_iter(self.keys().map(|key| key.0));
+            keys.sort_unstable();
+            Hash::compute(keys.as_flattened())
+        })
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.groups.is_empty()
+    }
+
+    /// Returns what [`Self::merge`] has to add to `base` to give this list, or `None` if `base` has another key.
+    pub fn find_additions(&self, base: &Self) -> Option<Self> {
+        base.keys().all(|key| self.contains(key)).then(|| {
+            let mut groups = self.0.groups.clone();
+            groups.retain_mut(|group| {
+                group.signatures.retain(|&key, _| !base.contains(key));
+                !group.signatures.is_empty()
+            });
+            Self(Arc::new(ListContent { groups, hash: OnceLock::new() }))
+        })
+    }
+
     /// Adds a verified `revocation`, unless its key or its signer is already revoked. Returns whether it was added.
     pub fn insert(&mut self, revocation: Revocation) -> bool {
         let Revocation { key, administrator, signature } = revocation;
@@ -77,7 +119,7 @@ impl RevocationList {
     /// Adds the revocations of another branch, also those whose signer only this list revokes. Returns whether any is new.
     pub fn merge(&mut self, other: &Self) -> bool {
         let mut has_grown = false;
-        for group in &other.0 {
+        for group in &other.0.groups {
             for (&key, &signature) in &group.signatures {
                 has_grown |= self.insert_signature(key, group.administrator.clone(), signature);
             }
@@ -89,15 +131,17 @@ impl RevocationList {
         if self.contains(key) {
             return false;
         }
-        match self.0.iter_mut().find(|group| group.administrator == administrator) {
+        let content = Arc::make_mut(&mut self.0);
+        content.hash = OnceLock::new();
+        match content.groups.iter_mut().find(|group| group.administrator == administrator) {
             Some(group) => group.signatures.extend([(key, signature)]),
-            None => self.0.push(SignerGroup { administrator, signatures: [(key, signature)].into() }),
+            None => content.groups.push(SignerGroup { administrator, signatures: [(key, signature)].into() }),
         }
         true
     }
 
     pub fn contains(&self, key: PublicKey) -> bool {
-        self.0.iter().any(|group| group.signatures.contains_key(&key))
+        self.0.groups.iter().any(|group| group.signatures.contains_key(&key))
     }
 
     /// Returns whether the list contains the key of `peer` or of its invitation.
@@ -106,6 +150,6 @@ impl RevocationList {
     }
 
     pub fn keys(&self) -> impl Iterator<Item = PublicKey> {
-        self.0.iter().flat_map(|group| group.signatures.keys().copied())
+        self.0.groups.iter().flat_map(|group| group.signatures.keys().copied())
     }
 }

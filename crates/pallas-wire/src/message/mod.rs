@@ -4,6 +4,7 @@
 //! deliver or decode a message closes the connection.
 
 pub mod exchange_role;
+pub mod revocations;
 
 use std::sync::Arc;
 
@@ -13,6 +14,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use self::exchange_role::ExchangeRole;
+use self::revocations::{AbridgedReport, AbridgedRequest, ListMessage};
 use crate::acceptor_message::{AcceptorRequest, AcceptorResponse, DeviceReport, Probe, Refusal};
 use crate::client_message::{ClientReply, ClientRequest};
 use crate::holder_message::{HolderRequest, HolderResponse};
@@ -37,9 +39,15 @@ pub enum ServerMessage {
     /// Carries no epoch and raises none (rule R4).
     Probe(Probe),
     /// A device that has promised or seen a higher epoch refuses `body` (rule R4).
-    Fenced { epoch: Epoch, body: ServerBody },
+    Fenced {
+        epoch: Epoch,
+        body: ServerBody,
+    },
     /// A standby's [`HolderRequest::Read`]. It carries no epoch and changes nothing (rule S9).
     Prefetch(HolderRequest),
+    /// From release 0.5, as is the next.
+    Abridged(AbridgedRequest),
+    RevocationList(ListMessage),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -64,6 +72,9 @@ pub enum DeviceMessage {
     MemberReport(DeviceReport, Box<MemberKeyProof>),
     /// The value of `AcceptorRequest::AcceptAndRetain`. It precedes the first report of a connection.
     RetainedValue(Arc<RegisterValue>),
+    /// From release 0.5, as is the next.
+    AbridgedReport(AbridgedReport),
+    RevocationList(ListMessage),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -76,11 +87,19 @@ pub enum DeviceBody {
 impl ServerMessage {
     pub fn priority(&self) -> Priority {
         match self {
-            Self::Probe(_) => Priority::Control,
+            Self::Probe(_) | Self::Abridged(_) | Self::RevocationList(_) => Priority::Control,
             Self::Prefetch(_) => Priority::Bulk,
             Self::Fenced { body: ServerBody::Acceptor(request), .. } => request.priority(),
             Self::Fenced { body: ServerBody::Holder(request), .. } => request.priority(),
             Self::Fenced { body: ServerBody::Client(reply), .. } => reply.priority(),
+        }
+    }
+
+    fn get_proposed_value(&self) -> Option<&Arc<RegisterValue>> {
+        match self {
+            Self::Fenced { body: ServerBody::Acceptor(request), .. }
+            | Self::Abridged(AbridgedRequest { request, .. }) => request.get_proposed_value(),
+            _ => None,
         }
     }
 
@@ -97,8 +116,7 @@ impl ServerMessage {
 
     pub fn to_outgoing(&self) -> OutgoingMessage {
         let is_compressible = matches!(self, Self::Fenced { body: ServerBody::Client(_), .. });
-        let is_repetitive = is_compressible
-            || matches!(self, Self::Fenced { body: ServerBody::Acceptor(request), .. } if request.get_proposed_value().is_some());
+        let is_repetitive = is_compressible || self.get_proposed_value().is_some();
         OutgoingMessage {
             plain: encode_plain(self),
             is_compressible,
@@ -109,10 +127,8 @@ impl ServerMessage {
     }
 
     pub fn decode(encoded: &[u8]) -> Result<Self, DecodeError> {
-        let message = decode_frame(encoded)?;
-        if let Self::Fenced { body: ServerBody::Acceptor(request), .. } = &message
-            && let Some(value) = request.get_proposed_value()
-        {
+        let message: Self = decode_frame(encoded)?;
+        if let Some(value) = message.get_proposed_value() {
             check_value(value)?;
         }
         Ok(message)
@@ -120,9 +136,21 @@ impl ServerMessage {
 }
 
 impl DeviceMessage {
+    pub fn from_report(report: DeviceReport, proof: Option<Box<MemberKeyProof>>) -> Self {
+        match proof {
+            Some(proof) => Self::MemberReport(report, proof),
+            None => Self::Report(report),
+        }
+    }
+
     pub fn priority(&self) -> Priority {
         match self {
-            Self::Report(_) | Self::MemberReport(..) | Self::RetainedValue(_) | Self::Refusal(_) => Priority::Control,
+            Self::Report(_)
+            | Self::MemberReport(..)
+            | Self::AbridgedReport(_)
+            | Self::RevocationList(_)
+            | Self::RetainedValue(_)
+            | Self::Refusal(_) => Priority::Control,
             Self::Prefetched(response) => response.as_ref().map_or(Priority::Bulk, HolderResponse::priority),
             Self::Fenced { body: DeviceBody::Acceptor(response), .. } => response.priority(),
             Self::Fenced { body: DeviceBody::Holder(response), .. } => response.priority(),
@@ -147,7 +175,9 @@ impl DeviceMessage {
 
     pub fn decode(encoded: &[u8]) -> Result<Self, DecodeError> {
         let message = decode_frame(encoded)?;
-        if let Self::Report(report) | Self::MemberReport(report, _) = &message
+        if let Self::Report(report)
+        | Self::MemberReport(report, _)
+        | Self::AbridgedReport(AbridgedReport { report, .. }) = &message
             && let Some(value) = &report.value
         {
             check_value(value)?;

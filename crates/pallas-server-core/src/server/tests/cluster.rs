@@ -12,6 +12,7 @@ use pallas_wire::client_message::{ClientRequest, ReadAnswer, ReadRefusal, ReadRe
 use pallas_wire::holder_message::HolderRequest;
 use pallas_wire::identity::{Site, SiteId};
 use pallas_wire::ids::{ConnectionId, Member};
+use pallas_wire::message::revocations::AbridgedRequest;
 use pallas_wire::message::{DeviceMessage, ServerBody, ServerMessage};
 use pallas_wire::query::Query;
 use pallas_wire::register::RegisterValue;
@@ -50,6 +51,8 @@ pub struct Cluster {
     pub devices: Vec<DeviceNode>,
     /// The number of messages that each device has sent.
     pub sent_counts: BTreeMap<usize, usize>,
+    /// The encoded size of the messages to and from each device.
+    pub byte_counts: BTreeMap<usize, usize>,
     /// How long each device takes to store a fragment of a stripe.
     pub store_delay: Option<Duration>,
     /// The connection on which a device's transport discards the cancellable messages, as after a `CancelReads`.
@@ -179,7 +182,11 @@ impl Cluster {
     }
 
     fn is_delayed(&self, link: Link, message: &ServerMessage) -> bool {
-        let ServerMessage::Fenced { body: ServerBody::Acceptor(request), .. } = message else { return false };
+        let (ServerMessage::Fenced { body: ServerBody::Acceptor(request), .. }
+        | ServerMessage::Abridged(AbridgedRequest { request, .. })) = message
+        else {
+            return false;
+        };
         self.delay_filter.as_ref().is_some_and(|filter| filter(link, request))
     }
 
@@ -205,7 +212,9 @@ impl Cluster {
             if self.is_delayed(link, &message) {
                 self.in_flight.push_back((connection, message));
             } else {
-                let message = ServerMessage::decode(&message.encode()).unwrap();
+                let encoded = message.encode();
+                *self.byte_counts.entry(link.device).or_default() += encoded.len();
+                let message = ServerMessage::decode(&encoded).unwrap();
                 let device_id = self.translate_id(connection);
                 self.devices[link.device].handle_message(self.now, device_id, message);
             }
@@ -218,6 +227,7 @@ impl Cluster {
                     self.cancelled_connection == Some(connection) && message.priority() == Priority::Cancellable;
                 if let Some(link) = self.links.get(&connection).filter(|_| !is_cancelled) {
                     let encoded = message.encode();
+                    *self.byte_counts.entry(device).or_default() += encoded.len();
                     if let Some(sample) = CostSample::simulate(encoded.len() as u64, Duration::ZERO) {
                         self.servers[link.server].machine.record_link_cost(self.now, connection, sample);
                     }

@@ -10,6 +10,7 @@ mod forced_recovery;
 mod format_levels;
 mod identity;
 mod returns;
+mod revocation_lists;
 mod server_node;
 mod shared_keys;
 mod succession;

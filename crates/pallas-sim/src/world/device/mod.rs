@@ -7,6 +7,7 @@ use pallas_codec::entry::WriteId;
 use pallas_device_core::acceptor::AcceptorConfig;
 use pallas_device_core::storage::{StorageError, Transaction};
 use pallas_device_core::{Device, DeviceStatus, Input, ReadId, Ready, ShownVersions};
+use pallas_wire::acceptor_message::AcceptorResponse;
 use pallas_wire::holder_message::HolderResponse;
 use pallas_wire::identity::Role;
 use pallas_wire::ids::{ConnectionId, Epoch, Member, StoreId};
@@ -294,6 +295,13 @@ impl World {
     fn send_device_message(&mut self, index: usize, connection: ConnectionId, message: &DeviceMessage) {
         if let DeviceMessage::Fenced { epoch, body: DeviceBody::Client(request) } = message {
             self.history.offered_writes.extend(request.list_writes().iter().map(|write| (epoch.branch(), write.id)));
+        }
+        if let DeviceMessage::Report(_)
+        | DeviceMessage::AbridgedReport(_)
+        | DeviceMessage::Fenced { body: DeviceBody::Acceptor(AcceptorResponse::Accepted(_)), .. } = message
+            && let Some(value) = self.devices[index].machine().and_then(|machine| machine.acceptor().accepted_value())
+        {
+            self.monitor.register.check_accepted_value(&mut self.environment, value);
         }
         let previous_root = self.monitor.get_committed_root();
         self.monitor.observe_device_message(&mut self.environment, self.devices[index].member, message);

@@ -165,7 +165,8 @@ impl World {
         if let Some(delay) = process.clock.set_timer(now, process.machine.next_deadline()) {
             self.schedule_server_task(index, delay, ServerTask::Timer);
         }
-        while let Some(effect) = self.servers[index].process.as_mut().and_then(|process| process.machine.poll_effect())
+        while let Some(effect) =
+            self.servers[index].process.as_mut().and_then(|process| process.machine.poll_unabridged_effect())
         {
             let fault = self.poll_phase_fault(index, &effect);
             if let Some((phase, Fault::ServerCrash)) = fault {
@@ -205,7 +206,7 @@ impl World {
         pending_fault.is_none().then_some(fault)
     }
 
-    fn start_effect(&mut self, index: usize, effect: Effect) {
+    fn start_effect(&mut self, index: usize, mut effect: Effect) {
         self.monitor.observe_effect(&mut self.environment, &self.history, &effect);
         if let Some(process) = &mut self.servers[index].process {
             process.stall_monitor.observe_effect(&effect);
@@ -215,6 +216,7 @@ impl World {
                 process.stall_monitor.observe_batch(&batch);
                 process.space_monitor.observe_batch(&batch);
             }
+            effect = process.machine.abridge_effect(effect);
         }
         self.fuzz_stored_formats(&effect);
         match effect {
