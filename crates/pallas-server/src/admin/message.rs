@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use super::SegmentLayout;
 
-const FORMAT: Format = Format::new("an admin message", 4);
+const FORMAT: Format = Format::new("an admin message", 5);
 
 /// The response to each request is a `Result<T, AdminError>`, with the `T` that the client's method for it returns.
 #[derive(Serialize, Deserialize)]

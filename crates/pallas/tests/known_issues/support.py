@@ -72,6 +72,14 @@ def start_nodes(*nodes: Node) -> None:
         node.start()
 
 
+def upgrade_nodes(binary: str | Path, *nodes: Node) -> None:
+    """Stop all of `nodes`, and then start them with `binary`."""
+    kill_nodes(*nodes)
+    for node in nodes:
+        node.command[0] = str(binary)
+    start_nodes(*nodes)
+
+
 def try_start(node: Node) -> Any:
     """Start `node`. Return None once it answers, or its exit code and last log line if it exits instead."""
     log_path = Path(f"{node.data_directory}.log")

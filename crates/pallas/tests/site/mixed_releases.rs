@@ -1,15 +1,18 @@
-//! Sites that mix this build with an earlier release, whose program `PALLAS_PREVIOUS` names (rules U1 and U2).
+//! Sites that mix this build with the previous release, whose program `PALLAS_PREVIOUS` names (rules U1 and U2).
 //!
-//! `.ci/steps/mixed-releases` builds each such program and runs these tests with it.
+//! `.ci/steps/mixed-releases` builds that program and runs these tests with it.
 
 use std::path::PathBuf;
 use std::process::Command;
 
 use serde_json::{Value, json};
 
+use crate::compatibility::StoredSite;
 use crate::harness::{Node, Site, wait_until};
 
 const DEVICE_COUNT: usize = 8;
+/// The devices of the current release that format level 5 needs.
+const MIN_VOTER_COUNT: usize = 7;
 
 #[derive(Clone, Copy)]
 enum Release {
@@ -23,12 +26,6 @@ impl Release {
             Self::Previous => std::env::var_os("PALLAS_PREVIOUS").expect("PALLAS_PREVIOUS is set").into(),
             Self::Current => env!("CARGO_BIN_EXE_pallas").into(),
         }
-    }
-
-    /// Returns the minor version of the release's program, which is also its highest format level.
-    fn get_minor_version(self) -> u32 {
-        let output = Command::new(self.get_program()).arg("--version").output().unwrap();
-        String::from_utf8(output.stdout).unwrap().split('.').nth(1).unwrap().parse().unwrap()
     }
 }
 
@@ -71,6 +68,11 @@ impl MixedSite {
         spare
     }
 
+    fn revoke_unused_credential(&self, server_name: &str) {
+        self.site.issue_credential("device", "stolen");
+        self.site.run_command(&format!("revoke stolen --fleet-dir fleet --site north --data-dir {server_name}"));
+    }
+
     /// Saves one record on each device, and reads all records so far on the first and the last device.
     fn save_and_read_records(&mut self) {
         for device in &self.devices {
@@ -98,16 +100,17 @@ fn servers_of_both_releases_rebuild_each_others_history_from_mixed_devices() {
     let mut sealing_spare = site.start_spare("sealing", Release::Current, "1s");
     site.save_and_read_records();
     site.devices[DEVICE_COUNT - 1].wait_for_page_text("Voters online");
+    site.revoke_unused_credential("sealing");
     let releases = sealing_spare.get_status()["releases"].take();
-    let previous_version = Release::Previous.get_minor_version();
-    assert_eq!(releases["format_level"], previous_version);
-    assert_eq!(releases["device_counts"], json!({format!("0.{previous_version}"): 4, "0.4": 4}));
+    assert_eq!(releases["format_level"], 4);
+    assert_eq!(releases["device_counts"], json!({"0.4": 4, "0.5": 4}));
     sealing_spare.wait_until_sealed();
     sealing_spare.kill();
 
     for (name, release) in [("unsealed", Release::Current), ("previous", Release::Previous)] {
-        let _spare = site.start_spare(name, release, "1h");
+        let spare = site.start_spare(name, release, "1h");
         site.save_and_read_records();
+        assert_eq!(spare.get_status()["revoked_keys"].as_array().unwrap().len(), 1);
     }
 }
 
@@ -118,19 +121,23 @@ fn raising_the_format_level_excludes_the_previous_spare_and_no_device() {
     site.devices[..2].iter_mut().for_each(|device| restart_node(device, Release::Current));
     site.save_and_read_records();
     let mut spare = site.start_spare("spare", Release::Previous, "1s");
-    let previous_version = Release::Previous.get_minor_version();
-    let expected_text = format!("Excluded: spare (release 0.{previous_version})");
+    site.site.assert_command_fails("site upgrade --data-dir primary --yes", "the site has 2; upgrade more devices");
+    for index in 2..MIN_VOTER_COUNT {
+        restart_node(&mut site.devices[index], Release::Current);
+        site.devices[index].save_write("PUT", &format!("upgrades/{index}"), &json!({}));
+    }
     wait_until("the command lists the spare as excluded", || {
-        site.site.run_command("site upgrade --data-dir primary").contains(&expected_text)
+        site.site.run_command("site upgrade --data-dir primary").contains("Excluded: spare (release 0.4)")
     });
-    assert_eq!(primary.get_status()["releases"]["format_level"], previous_version);
+    assert_eq!(primary.get_status()["releases"]["format_level"], 4);
 
-    assert!(site.site.run_command("site upgrade --data-dir primary --yes").contains("now has format level 4"));
+    assert!(site.site.run_command("site upgrade --data-dir primary --yes").contains("now has format level 5"));
+    site.revoke_unused_credential("primary");
     let check = site.site.create_command("check --data-dir primary").output().unwrap();
     assert_eq!(check.status.code(), Some(1));
     assert!(String::from_utf8(check.stdout).unwrap().contains("too old to rebuild the site: spare."));
     assert_eq!(primary.get_status()["standbys"], json!([]));
-    spare.wait_for_page_text("format version 4");
+    spare.wait_for_page_text("format version 5");
     site.save_and_read_records();
     primary.wait_until_sealed();
     site.save_and_read_records();
@@ -138,14 +145,21 @@ fn raising_the_format_level_excludes_the_previous_spare_and_no_device() {
 
     restart_node(&mut spare, Release::Current);
     site.save_and_read_records();
-    assert_eq!(spare.get_status()["releases"]["format_level"], 4);
+    assert_eq!(spare.get_status()["releases"]["format_level"], 5);
+    let old_device = &site.devices[MIN_VOTER_COUNT];
+    old_device.wait_for_page_text("Voters online");
+    assert_eq!(old_device.get_status()["is_voter"], false);
+    assert_ne!(old_device.get_status()["storage"]["fragment_bytes"], 0);
+    site.site.program = Release::Previous.get_program();
+    site.site
+        .assert_command_fails("export --offline --credential primary.credential --data-dir primary", "upgrade pallas");
 }
 
 #[test]
 #[ignore = "needs PALLAS_PREVIOUS"]
 fn new_site_has_the_current_format_level_and_admits_previous_devices() {
     let (mut site, primary) = MixedSite::start(Release::Current, Release::Current);
-    assert_eq!(primary.get_status()["releases"]["format_level"], 4);
+    assert_eq!(primary.get_status()["releases"]["format_level"], 5);
     site.site.program = Release::Previous.get_program();
     site.devices.insert(0, site.site.start_device(""));
     site.save_and_read_records();
@@ -156,4 +170,25 @@ fn new_site_has_the_current_format_level_and_admits_previous_devices() {
 fn a_command_says_that_it_needs_a_server_of_its_release() {
     let (site, _primary) = MixedSite::start(Release::Previous, Release::Current);
     site.site.assert_command_fails("restore request --data-dir primary --output request", "its release is not this");
+}
+
+#[test]
+#[ignore = "needs PALLAS_PREVIOUS"]
+fn a_previous_server_keeps_level_2_or_3_beside_current_devices_until_it_is_upgraded() {
+    for (release, level) in [("0.2.0", 2), ("0.3.0", 3)] {
+        let (mut stored, mut server) = StoredSite::open(release, "server");
+        for (server_release, expected_level) in
+            [(Release::Previous, level), (Release::Current, 4), (Release::Previous, 4)]
+        {
+            restart_node(&mut server, server_release);
+            stored.assert_all_records();
+            server.wait_until_sealed();
+            assert_eq!(server.get_status()["releases"]["format_level"], expected_level);
+            // A server cannot go back, so the last one is a spare.
+            if expected_level == 4 {
+                server.kill();
+                std::fs::remove_dir_all(stored.site.get_path("server")).unwrap();
+            }
+        }
+    }
 }

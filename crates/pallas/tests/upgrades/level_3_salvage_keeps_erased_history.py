@@ -1,4 +1,4 @@
-"""Once an erasure is salvaged, no read returns the erased value, also before `site upgrade`.
+"""Once an erasure is salvaged, no read returns the erased value, also if release 0.3.0 logged it.
 
 PALLAS_0_3_0 names the old program.
 """
@@ -8,7 +8,7 @@ import os
 import time
 from pathlib import Path
 
-from support import FAST_SEAL, Site, check_equal, kill_nodes, poll_value, require_equal
+from support import FAST_SEAL, Site, check_equal, kill_nodes, poll_value, require_equal, upgrade_nodes
 
 ERASED_TEXT = "erased-diagnosis"
 CONTROL_IDS, RECORD_IDS = ["no-outbox-write"], ["creation"]
@@ -16,9 +16,6 @@ CONTROL_IDS, RECORD_IDS = ["no-outbox-write"], ["creation"]
 with Site(FAST_SEAL) as site:
     new_program, site.binary = site.binary, Path(os.environ["PALLAS_0_3_0"])
     primary, (author, other, *_) = site.start_primary_and_devices(7)
-    author.kill()
-    author.command[0] = str(new_program)
-    author.start()
     for record_id in CONTROL_IDS + RECORD_IDS:
         other.save_write("PUT", f"patients/{record_id}", {"name": "Ana", "diagnosis": ERASED_TEXT})
     site.run_command("backup", "--data-dir", primary.data_directory, "--output", site.root / "backup")
@@ -40,7 +37,7 @@ with Site(FAST_SEAL) as site:
     spare.start()
     doctor, *_ = site.start_devices(7, "new")
     require_equal("state of the spare", "serving", site.recover_server(spare))
-    author.start()
+    upgrade_nodes(new_program, author)
     author.wait_until_saved(last_write_id)
     spare.kill()
     spare.command[-1] = str(primary.data_directory)

@@ -4,19 +4,12 @@ PALLAS_0_1_0 is the path of the binary of 0.1.0.
 """
 
 import os
-from pathlib import Path
 from typing import Any
 
 from local_site import Node
-from support import FAST_SEAL, Site, check_equal, list_conflict_ids, require_equal, update_host
+from support import FAST_SEAL, Site, check_equal, list_conflict_ids, require_equal, update_host, upgrade_nodes
 
 EXPECTED = {"patched": ("overwrote", True), "deleted": ("overwrote", True), "created": ("overwrote", True)}
-
-
-def upgrade_node(node: Node, binary: str | Path) -> None:
-    node.kill()
-    node.command[0] = str(binary)
-    node.start()
 
 
 def enqueue_offline_edits(writer: Node, device: Node) -> dict[str, Any]:
@@ -54,15 +47,13 @@ with Site(FAST_SEAL) as site:
     current_binary, site.binary = site.binary, os.environ["PALLAS_0_1_0"]
     server, (writer, upgraded, late, *_others) = site.start_primary_and_devices(9)
     late_write_ids = enqueue_offline_edits(writer, late)
-    for node in site.nodes:
-        if node is not late:
-            upgrade_node(node, current_binary)
+    upgrade_nodes(current_binary, *(node for node in site.nodes if node is not late))
 
     write_ids = enqueue_offline_edits(writer, upgraded)
     save_unseen_changes(writer, upgraded)
-    upgrade_node(upgraded, current_binary)
+    upgrade_nodes(current_binary, upgraded)
     require_equal("writes accepted by this release", EXPECTED, collect_outcomes(upgraded, write_ids))
 
     save_unseen_changes(writer, late)
-    upgrade_node(late, current_binary)
+    upgrade_nodes(current_binary, late)
     check_equal("writes accepted by 0.1.0", EXPECTED, collect_outcomes(late, late_write_ids))

@@ -3,16 +3,9 @@ PALLAS_0_1_0 is the path of the binary of 0.1.0.
 """
 
 import os
-from pathlib import Path
 
 from local_site import Node
-from support import Site, check_equal, create_subscription, require_equal, wait_until
-
-
-def upgrade_node(node: Node, binary: str | Path) -> Node:
-    node.kill()
-    node.command[0] = str(binary)
-    return node.start()
+from support import Site, check_equal, create_subscription, require_equal, upgrade_nodes, wait_until
 
 
 def revoke_device(site: Site, server: Node, device: Node) -> None:
@@ -30,15 +23,14 @@ with Site() as site:
     writer.save_write("PUT", "patients/p2", {"ward": 2})
 
     site.binary = current_binary
-    for node in site.nodes:
-        if node is not old:
-            upgrade_node(node, current_binary)
+    upgrade_nodes(current_binary, *(node for node in site.nodes if node is not old))
     upgraded.save_write("PUT", "patients/p3", {"ward": 3})
     revoke_device(site, server, upgraded)
     server.kill()
 
     def get_read_code(device: Node) -> int:
-        return upgrade_node(device, current_binary).send_request("GET", "/v1/records/patients/p1")[0]
+        upgrade_nodes(current_binary, device)
+        return device.send_request("GET", "/v1/records/patients/p1")[0]
 
     require_equal("read on a device revoked after its upgrade", 403, get_read_code(upgraded))
     check_equal("read on a device revoked before its upgrade", 403, get_read_code(old))

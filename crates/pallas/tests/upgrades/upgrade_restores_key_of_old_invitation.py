@@ -8,7 +8,7 @@ import os
 from pathlib import Path
 
 from local_site import Node, wait_until
-from support import FAST_SEAL, Site, check_equal, kill_nodes, require_equal, start_nodes, try_save
+from support import FAST_SEAL, Site, check_equal, start_nodes, try_save, upgrade_nodes
 
 
 def upgrade_site(site: Site, has_invitations: bool) -> str:
@@ -39,14 +39,7 @@ def upgrade_site(site: Site, has_invitations: bool) -> str:
     author.save_write("PUT", "visits/1", {})
     server.wait_until_sealed()
 
-    kill_nodes(server)
-    server.command[0] = str(new_binary)
-    start_nodes(server)
-    require_equal("write after the upgrade of the server", "saved", try_save(author, "visits/2", {}, 60))
-    kill_nodes(*devices)
-    for device in devices:
-        device.command[0] = str(new_binary)
-    start_nodes(*devices)
+    upgrade_nodes(new_binary, server, *devices)
     state = try_save(author, "visits/3", {}, 60)
     print("needed devices:", server.get_status()["needed_devices"])
     return state
