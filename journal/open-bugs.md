@@ -3,27 +3,23 @@
 The README has the reproduced bugs, and [remaining-limits.md](remaining-limits.md) those that no fix can remove. Models found
 these by reading or saw them once, and none has a test.
 
-- Below format level 4, `pallas backup` on a spare writes into an empty mount point with a warning, and `backup_dir` into one with stray files. Batches that 0.3.0 logged have no checksum for a first backup.
-- With a phone or server before 0.4, a pending write can still hide an overwrite after a forced recovery.
-- A 0.2.0 phone's write to an erased id within 4 s of its first connection after the erasure loses its value.
+- On a standby of a server of 0.4 below format level 4, `pallas backup` writes into an empty mount point with a warning, and `backup_dir` into one with stray files. Batches that 0.3.0 logged have no checksum for a first backup.
 - A spare waits if other apps have filled the disks of nearly all devices. The [patch of 0.3.0](../experiments/timed-bursts/run) has a
   preallocated reserve for that.
 - `check` cannot see a spare that is off, nor silent damage before an audit ([status-limits.md](status-limits.md)).
 - A large upload can take the unreserved space, so that a growing subscription is dropped. A resumable upload has no abort.
-- A returning voter before 0.4 whose vote a commit needs still replaces its older register value.
 - A device that took part in a forced recovery does not wait for its own saved write.
 - `salvaged_attachment_conflict` blocked once in five runs on an overloaded machine.
 - A subscription still stops if reads bring over 4% of the cap while the outbox is full, or a new record on a full disk.
 - An upload of 0.3.0 of a multiple of 256 KiB can be published again, and the retry of any other is refused.
 - A snapshot of a running process is not detected as a copy.
-- A salvaged marker that retains a record is completed only at the end of its source. Phones before 0.4 keep their cached copy. A blind `put` over the later record is erased, also if its author saw that record in the history.
+- A salvaged marker that retains a record is completed only at the end of its source. A blind `put` over the later record is erased, also if its author saw that record in the history.
 - A record that changes during every plan can fail all its corrections.
-- Two orders [share a branch](bug-two-orders-share-a-branch.md) in 1 of 16 million cases, and in 1 of 254 with spares before 0.4. Full phones before 0.4 keep a dead spare's copy.
+- Two orders [share a branch](bug-two-orders-share-a-branch.md) in 1 of 16 million cases.
 - A device from a rehearsal fences the real site. The clinic's open forms keep their versions through a forced recovery.
-- Below format level 4, an absent store that was once damaged counts as lost after a restart of the server.
 - A fork's later enrolment may take an invitation from its earlier owner.
 - After an update by a standby of a later epoch, `--verify` misses the loss of the earlier value with the unsealed writes.
-- A backlog of 0.2.0 can restore an erased record if a spare before 0.4 answers its request for a marker of 0.4, and is replaced during the upload.
+- A pending write of 0.2.0 can restore an erased record if its device applied the marker during an interrupted upload, and was upgraded before the upload ended.
 - A renamed device owns none of its unread writes from before 0.4.
 - A cached row of 0.3.0 gives a false conflict if its own edit is older than the last 10,000 receipts. If the app has read its deletion on 0.3.0, its photo stays available offline.
 - If fragments have taken the reserve for seals, a subscription that has outgrown a small disk stalls the others.
@@ -32,7 +28,7 @@ these by reading or saw them once, and none has a test.
 - After an erasure by a server before 0.4, an offline deletion of an attachment that was never saved can remove that of a later record with the same id.
 - `revoke NAME` misses a former invitation under another name if the device was invited again before 0.4, or has a credential from `credential issue`.
 - A history that a release before 0.4 imported in three or more chunks can make a replaced attachment look old.
-- The marker of a lost stripe spares the uninformed `put` of a phone before 0.4, or of a record with a second erasure.
+- The marker of a lost stripe spares the uninformed `put` of a record with a second erasure.
 - If a site is too full for the origins of a restored tail, and its server dies after the first seal, that tail keeps its wrong outcomes.
 - With `--defer-attachments`, a rebuild frees an older copy before the new one is complete. `has_safe_margin` trusts holders with silent damage.
 - After an order has given up attachments, `export` does not warn that they lack their bytes.
