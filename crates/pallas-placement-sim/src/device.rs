@@ -89,7 +89,7 @@ impl Device {
         }
     }
 
-    fn remove_fragment(&mut self, id: FragmentId) {
+    pub fn remove_fragment(&mut self, id: FragmentId) {
         self.free_bytes += self.fragments.remove(&id).map_or(0, |(_, size)| size);
     }
 }

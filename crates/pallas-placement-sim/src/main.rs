@@ -3,6 +3,7 @@
 
 mod attendance;
 mod device;
+mod photos;
 mod rebuild;
 mod reconfiguration;
 mod register;
@@ -15,6 +16,7 @@ use bytesize::ByteSize;
 use clap::Parser;
 use pallas_server_core::archive::ArchiveConfig;
 use pallas_server_core::merge_policy::MergePolicy;
+use pallas_wire::compatibility::FormatLevel;
 use rayon::prelude::*;
 
 /// Simulates shifts, nights, trips and device turnover, and reports how long a rebuild would wait for devices.
@@ -60,10 +62,19 @@ struct Options {
     /// Also prints each sample that waits.
     #[arg(long)]
     list_waits: bool,
+    /// The format level of the site.
+    #[arg(long, default_value_t = FormatLevel::CURRENT.0)]
+    format_level: u32,
+    /// Adds this many photos to the first case, and reports the costs of its manifest instead of the waits.
+    #[arg(long)]
+    photos: Option<usize>,
 }
 
 fn main() {
     let options = Options::parse();
+    if let Some(photo_count) = options.photos {
+        return photos::print_costs(&options, photo_count);
+    }
     let cases = options
         .devices
         .par_iter()

@@ -1,6 +1,7 @@
 //! Saves writes, and replaces the voters and the ensemble of a site. The production code selects the members.
 
 use pallas_codec::entry::WritePosition;
+use pallas_server_core::archive::Archive;
 use pallas_server_core::membership::selection::{SetSelector, is_seal_urgent};
 use pallas_wire::ids::{LogPoint, Member};
 use pallas_wire::quorum::Ensemble;
@@ -62,7 +63,7 @@ impl Site {
         {
             self.register.value.set_archive(root);
             self.archive.set_register_value(&self.register.value);
-            self.archive.on_committed(self.now, &mut self.presence, &mut self.link);
+            self.call_archive(Archive::on_committed);
         }
     }
 
@@ -70,7 +71,7 @@ impl Site {
         if self.can_save_writes() {
             self.save_writes();
         }
-        self.archive.request_seal(self.now, &mut self.presence, &mut self.link);
+        self.call_archive(Archive::request_seal);
     }
 
     pub fn save_batch(&mut self, raw_bytes: u64) {

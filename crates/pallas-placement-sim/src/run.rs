@@ -2,6 +2,7 @@
 
 use pallas_server_core::archive::status::{JobKind, Verdict};
 use pallas_server_core::archive::{AdminReply, AdminRequest, ArchiveConfig, ArchiveEvent, RequestId};
+use pallas_wire::compatibility::FormatLevel;
 use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -54,7 +55,7 @@ pub fn run_case(options: &Options, device_count: usize, stable_count: usize) -> 
     }
 }
 
-fn create_loaded_site(options: &Options, device_count: usize, stable_count: usize, rng: &mut ChaCha8Rng) -> Site {
+pub fn create_loaded_site(options: &Options, device_count: usize, stable_count: usize, rng: &mut ChaCha8Rng) -> Site {
     let day_count = WARM_UP_DAYS + options.days;
     let schedules = generate_schedules(device_count, stable_count, day_count + LOOKAHEAD_DAYS, options.doze, rng);
     let schedules = schedules.into_iter().map(|schedule| {
@@ -71,6 +72,7 @@ fn create_loaded_site(options: &Options, device_count: usize, stable_count: usiz
         ..ArchiveConfig::default()
     };
     let mut site = Site::new(config, options.stripe_size.as_u64(), schedules.collect(), rng);
+    site.register.value.membership.format_level = FormatLevel(options.format_level);
     site.run_until(DAY + 10 * HOUR);
     let history_bytes = options.history.as_u64();
     let segment_bytes =
@@ -103,13 +105,9 @@ fn sample_death(site: &mut Site, rng: &mut ChaCha8Rng) -> Sample {
     Sample { time, online_count, wait, is_check_ready, is_check_wrong }
 }
 
-fn run_check(site: &mut Site) -> Verdict {
-    site.archive.on_event(
-        site.now,
-        &mut site.presence,
-        &mut site.link,
-        ArchiveEvent::Requested { request: RequestId(0), body: AdminRequest::CheckReadiness },
-    );
+pub fn run_check(site: &mut Site) -> Verdict {
+    let event = ArchiveEvent::Requested { request: RequestId(0), body: AdminRequest::CheckReadiness };
+    site.call_archive(|archive, now, presence, link| archive.on_event(now, presence, link, event));
     loop {
         site.run_until(site.get_time() + 1);
         if let Some(AdminReply::Readiness(report)) = site.last_reply.take() {

@@ -55,7 +55,10 @@ pub struct Site {
     pub last_reply: Option<AdminReply>,
     pub indexes_by_member: FxHashMap<Member, usize>,
     pub indexes_by_holder: FxHashMap<HolderId, usize>,
-    workspace: Workspace,
+    pub workspace: Workspace,
+    /// The wall time of the calls of [`Self::call_archive`].
+    pub total_input_time: Duration,
+    pub longest_input_time: Duration,
     events: BTreeSet<(Instant, Event)>,
     /// In the order of arrival, with the index of the sender.
     responses: VecDeque<(Instant, usize, HolderResponse)>,
@@ -96,6 +99,8 @@ impl Site {
             devices,
             responses: VecDeque::new(),
             link_busy_until: Instant::default(),
+            total_input_time: Duration::ZERO,
+            longest_input_time: Duration::ZERO,
         };
         site.archive.start_epoch(
             site.now,
@@ -107,6 +112,15 @@ impl Site {
         site.handle_outputs();
         site.archive.on_serving(site.now, &mut site.presence, &mut site.link);
         site
+    }
+
+    pub fn call_archive<T>(&mut self, call: impl FnOnce(&mut Archive, Instant, &mut Presence, &mut Link) -> T) -> T {
+        let start_time = std::time::Instant::now();
+        let result = call(&mut self.archive, self.now, &mut self.presence, &mut self.link);
+        let duration = start_time.elapsed();
+        self.total_input_time += duration;
+        self.longest_input_time = self.longest_input_time.max(duration);
+        result
     }
 
     pub fn get_time(&self) -> Seconds {
@@ -131,13 +145,10 @@ impl Site {
             self.now = [response_time, event_time, timer_time].into_iter().flatten().fold(end, Instant::min);
             if let Some((_, index, response)) = self.responses.pop_front_if(|(time, ..)| *time == self.now) {
                 if self.devices[index].is_online {
-                    self.archive.on_message(
-                        self.now,
-                        &mut self.presence,
-                        &mut self.link,
-                        self.devices[index].member,
-                        response,
-                    );
+                    let member = self.devices[index].member;
+                    self.call_archive(|archive, now, presence, link| {
+                        archive.on_message(now, presence, link, member, response)
+                    });
                 }
             } else if event_time == Some(self.now)
                 && let Some((_, event)) = self.events.pop_first()
@@ -145,7 +156,7 @@ impl Site {
                 self.record_write_availability();
                 self.handle_event(event);
             } else if timer_time == Some(self.now) {
-                self.archive.on_timer(self.now, &mut self.presence, &mut self.link);
+                self.call_archive(Archive::on_timer);
             } else {
                 return;
             }
@@ -226,12 +237,8 @@ impl Site {
                     ArchiveEffect::Reply { result, .. } => self.last_reply = result.ok(),
                     ArchiveEffect::Run { job, work, .. } => {
                         let result = Ok(self.workspace.run_work(work));
-                        self.archive.on_event(
-                            self.now,
-                            &mut self.presence,
-                            &mut self.link,
-                            ArchiveEvent::Finished { job, result },
-                        );
+                        let event = ArchiveEvent::Finished { job, result };
+                        self.call_archive(|archive, now, presence, link| archive.on_event(now, presence, link, event));
                     }
                 }
             } else if let Some(root) = self.archive.take_proposal(self.now, &mut self.presence, &mut self.link) {

@@ -1,6 +1,9 @@
 //! Answers the archive's work with sizes and hashes only. One write position stands for one raw byte.
 
+use std::collections::BTreeMap;
+
 use pallas_codec::compression::compress;
+use pallas_codec::entry::WritePosition;
 use pallas_codec::hash::Hash;
 use pallas_server_core::archive::{Work, WorkOutput};
 use pallas_server_core::merge_policy::MergePolicy;
@@ -26,12 +29,26 @@ pub struct Workspace {
     merge_policy: MergePolicy,
     stripe_bytes: u64,
     stripe_sizes: FxHashMap<Hash, u32>,
+    /// The plaintext of each part of the manifest.
+    payloads: FxHashMap<Hash, Vec<u8>>,
+    attachments: BTreeMap<WritePosition, Vec<StripeContent>>,
     created_count: u64,
 }
 
 impl Workspace {
     pub fn new(merge_policy: MergePolicy, stripe_bytes: u64) -> Self {
-        Self { merge_policy, stripe_bytes, stripe_sizes: FxHashMap::default(), created_count: 0 }
+        let (stripe_sizes, payloads, attachments) = Default::default();
+        Self { merge_policy, stripe_bytes, stripe_sizes, payloads, attachments, created_count: 0 }
+    }
+
+    /// Gives every segment that contains `position` one stripe for each of `sizes`.
+    pub fn add_attachments(&mut self, position: WritePosition, sizes: impl Iterator<Item = u64>) {
+        let stripes = sizes.map(|size| self.create_stripe(size)).collect();
+        self.attachments.insert(position, stripes);
+    }
+
+    pub fn get_payload(&self, hash: Hash) -> &[u8] {
+        &self.payloads[&hash]
     }
 
     pub fn run_work(&mut self, work: Work) -> WorkOutput {
@@ -41,6 +58,7 @@ impl Workspace {
             Work::InstallSegments(_) => WorkOutput::Done,
             Work::RetainStripes(hashes) => {
                 self.stripe_sizes.retain(|hash, _| hashes.contains(hash));
+                self.payloads.retain(|hash, _| hashes.contains(hash));
                 WorkOutput::Done
             }
             Work::BuildSegment { positions, .. } => {
@@ -50,14 +68,17 @@ impl Workspace {
                 let ratio = if is_base { BASE_COMPRESSION_RATIO } else { TIER_COMPRESSION_RATIOS[tier_index].1 };
                 let size = (raw_bytes as f64 / ratio).ceil() as u64;
                 let count = size.div_ceil(self.stripe_bytes);
-                WorkOutput::Built {
-                    attachment_count: 0,
-                    stripes: (0..count).map(|_| self.create_stripe(size / count)).collect(),
-                    raw_bytes,
-                }
+                let mut stripes = Vec::from_iter((0..count).map(|_| self.create_stripe(size / count)));
+                stripes.extend(self.attachments.range(positions).flat_map(|(_, stripes)| stripes));
+                self.stripe_sizes.extend(stripes.iter().map(|stripe| (stripe.hash, stripe.size)));
+                WorkOutput::Built { attachment_count: stripes.len() - count as usize, stripes, raw_bytes }
             }
             Work::BuildMetadata(payloads) => {
-                let stripes = payloads.iter().map(|payload| self.create_stripe(compress(payload).len() as u64));
+                let stripes = payloads.into_iter().map(|payload| {
+                    let stripe = self.create_stripe(compress(&payload).len() as u64);
+                    self.payloads.insert(stripe.hash, payload);
+                    stripe
+                });
                 WorkOutput::Built { attachment_count: 0, stripes: stripes.collect(), raw_bytes: 0 }
             }
             Work::EncodeFragments { hash, data_count, indexes } => {
