@@ -5,11 +5,12 @@ use std::time::Duration;
 
 use pallas_codec::cipher::DataKey;
 use pallas_codec::keyring::Keyring;
-use pallas_server_core::archive::ArchiveConfig;
+use pallas_server_core::archive::{ArchiveConfig, RestorePolicy};
 use pallas_wire::quorum::FAULT_BOUND;
 use pallas_wire::simulation::Mutation;
-use rand::Rng;
 use rand::seq::{IndexedRandom, index};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use strum::VariantArray;
 
 use crate::fault::Fault;
@@ -73,6 +74,8 @@ pub(crate) struct Settings {
     pub device_count: usize,
     pub archive: ArchiveConfig,
     pub entries_per_stripe: usize,
+    /// One in this many entries also has a stripe of an attachment.
+    pub attachment_interval: Option<u64>,
     /// The space for stripe fragments on each device while faults are injected.
     pub fragment_capacity_bytes: Range<u64>,
     /// The storage cap of each device, until a fault lowers it or the operator raises it.
@@ -128,10 +131,11 @@ impl Settings {
         for &fault in Fault::VARIANTS {
             faults.extend(std::iter::repeat_n(fault, choose_value(rng, &[0, 0, 1, 1, 4])));
         }
-        Self {
+        let mut settings = Self {
             device_count,
             archive: generate_archive_config(rng, ends_with_flood),
             entries_per_stripe: choose_value(rng, &[16, 32, 1_000]),
+            attachment_interval: None,
             fragment_capacity_bytes: if is_storage_scarce {
                 4_000..8_000
             } else if rng.random_bool(0.2) {
@@ -172,6 +176,23 @@ impl Settings {
             ends_with_flood,
             has_backup,
             has_erasures: options.is_erasure_forced || seed.is_multiple_of(3),
+        };
+        if seed % 2 == 1 {
+            settings.shrink_pages(seed);
+        }
+        settings
+    }
+
+    /// Makes a short history need subpages, and adds attachments, which some seeds restore only while serving.
+    fn shrink_pages(&mut self, seed: u64) {
+        let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+        rng.set_stream(2);
+        // No write has reserved the space of these stripes.
+        if self.has_ample_storage() && self.storage_cap_bytes.start >= 1 << 20 {
+            self.attachment_interval = Some(choose_value(rng, &[8, 24]));
+            self.archive.max_page_stripes = choose_value(rng, &[2, 4, 8]);
+            self.archive.max_digested_bytes = choose_value(rng, &[1, 1 << 20]);
+            self.archive.restore_policy = choose_value(rng, &[RestorePolicy::Full, RestorePolicy::DeferAttachments]);
         }
     }
 }

@@ -10,7 +10,7 @@ use pallas_wire::stripe::verify_stripe;
 use super::effect::WorkError;
 
 const METADATA_DOMAIN: &str = "pallas manifest";
-/// The page of a segment takes about 1 kB a stripe, so this allows a segment of several hundred GB.
+/// Below level 5 the page of a segment takes about 1 kB a stripe, so this allows a segment of several hundred GB.
 const MAX_METADATA_BYTES: usize = 256 << 20;
 
 /// Compresses and encrypts a part of the manifest, and checks that the result decodes to `payload`.
@@ -44,11 +44,15 @@ impl StripeCoder {
         // A repair may ask for fewer than k fragments, which could not be checked alone.
         let padding = (0..=u8::MAX).filter(|index| !indexes.contains(index));
         let all_indexes = indexes.iter().copied().chain(padding).take(indexes.len().max(self.data_count));
-        let encoded =
-            self.authenticator.encode_tagged_fragments(stripe, self.data_count, all_indexes.clone().map(usize::from));
+        let encoded = self.encode_unverified(stripe, all_indexes.clone());
         let fragments: Vec<(u8, Bytes)> = all_indexes.zip(encoded.into_iter().map(Bytes::from)).collect();
         self.verify_encoding(&fragments)?;
         Ok(fragments.into_iter().take(indexes.len()).map(|(_, fragment)| fragment).collect())
+    }
+
+    /// Returns the fragments of `stripe` at `indexes`, which must not be placed.
+    pub fn encode_unverified(&self, stripe: &[u8], indexes: impl Iterator<Item = u8> + Clone) -> Vec<Vec<u8>> {
+        self.authenticator.encode_tagged_fragments(stripe, self.data_count, indexes.map(usize::from))
     }
 
     /// Decodes groups of k fragments that together include every one of `fragments`.

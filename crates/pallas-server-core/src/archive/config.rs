@@ -63,6 +63,10 @@ pub struct ArchiveConfig {
     pub min_fragment_bytes: u64,
     /// The longest range of a fragment that one request pulls.
     pub max_range_bytes: u64,
+    /// The most stripes of records, and the most of attachments, that one page of the manifest lists from level 5 on.
+    pub max_page_stripes: usize,
+    /// The size of the stripes that one publication reads for the digests of its pages. A seal may wait for that.
+    pub max_digested_bytes: u64,
 }
 
 impl Default for ArchiveConfig {
@@ -91,6 +95,8 @@ impl Default for ArchiveConfig {
             max_expansion: 32.0,
             min_fragment_bytes: 4 << 10,
             max_range_bytes: 32 << 10,
+            max_page_stripes: 256,
+            max_digested_bytes: 128 << 20,
         }
     }
 }

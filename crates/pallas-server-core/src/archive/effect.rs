@@ -7,9 +7,10 @@ use bytes::Bytes;
 use pallas_codec::entry::WritePosition;
 use pallas_codec::hash::Hash;
 use pallas_wire::ids::BranchId;
-use pallas_wire::stripe::{FragmentId, StripeContent};
+use pallas_wire::stripe::{FragmentId, Stripe, StripeContent};
 use pallas_wire::write::AdmittedWrite;
 
+use super::manifest::HolderDigests;
 use super::replay::{Replay, SalvagedWrite};
 use super::status::{DrillReport, ReadinessReport};
 use crate::erasure::{ErasedValues, ErasureSurvey};
@@ -115,6 +116,8 @@ pub enum Work {
         data_count: u8,
         indexes: Vec<u8>,
     },
+    /// Encodes and hashes the fragments at the locations of each list of stripes. Gives [`WorkOutput::Digested`].
+    DigestFragments(Vec<Vec<Stripe>>),
     /// Deletes all other local stripes and all kept fragments.
     RetainStripes(BTreeSet<Hash>),
     /// Frees a full disk for the restore of a manifest of `branch` that has `stripes` and seals `sealed_position`. If the
@@ -184,6 +187,8 @@ pub enum WorkOutput {
         hash: Hash,
         fragments: Vec<Bytes>,
     },
+    /// For each list, its digests or the hash of a stripe whose local copy is missing or damaged.
+    Digested(Vec<Result<HolderDigests, Hash>>),
     Surveyed(Box<ErasureSurvey>),
     Writes(Vec<SalvagedWrite>),
     Planned {

@@ -10,7 +10,7 @@ use pallas_wire::stripe::{Stripe, StripeContent};
 use serde::{Deserialize, Serialize};
 
 use super::coding::decrypt_metadata;
-use super::{Archive, Manifest, SegmentListing};
+use super::{Archive, Manifest, Phase, SegmentListing};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StripeList {
@@ -22,7 +22,7 @@ pub struct StripeList {
 
 impl Manifest {
     pub(super) fn list_stripes(&self) -> StripeList {
-        let required = self.iter_required_stripes().map(|stripe| stripe.hash()).collect();
+        let required = self.iter_required_hashes().collect();
         StripeList { required, optional: self.presence_page.into_iter().collect() }
     }
 }
@@ -30,10 +30,12 @@ impl Manifest {
 impl Archive {
     /// Returns whether the disk has every required stripe of the committed manifest.
     pub fn has_all_stripes(&self) -> bool {
-        let has_remote_stripes = matches!(&self.phase, super::Phase::Serving(maintenance) if maintenance.stripe_states.count_remote_stripes() > 0);
-        self.is_restored()
-            && !has_remote_stripes
-            && self.manifest().is_some_and(|manifest| !manifest.has_unpublished_losses())
+        let has_local_stripes = match &self.phase {
+            Phase::Idle | Phase::RestoreFailed { .. } => false,
+            Phase::Restoring(restore) => restore.is_complete() && restore.remote_stripes.is_empty(),
+            Phase::Serving(maintenance) => maintenance.stripe_states.count_remote_stripes() == 0,
+        };
+        has_local_stripes && self.manifest().is_some_and(|manifest| !manifest.has_unpublished_losses())
     }
 
     /// Returns the stripes of the committed manifest, if [`Self::has_all_stripes`].
@@ -91,11 +93,6 @@ fn read_pages(
     let read_payload = |hash| decrypt_metadata(keyring, &read_stripe(hash)?).ok();
     let stripe = Stripe { content: StripeContent { hash: root, size: 0 }, data_count: 1, locations: Vec::new() };
     let mut manifest = Manifest::decode_root(Arc::new(stripe), &read_payload(root)?).ok()?;
-    let mut unreadable_stripes = BTreeSet::new();
-    for page in Vec::from_iter(manifest.segments.iter().filter_map(|segment| segment.page)) {
-        if read_payload(page).and_then(|payload| manifest.load_page(page, &payload).ok()).is_none() {
-            unreadable_stripes.insert(page);
-        }
-    }
+    let unreadable_stripes = manifest.load_pages(read_payload);
     Some((manifest, unreadable_stripes))
 }

@@ -101,12 +101,6 @@ pub(super) fn skip_permitted_stripes(context: &mut Context, restore: &mut Restor
     }
 }
 
-impl Segment {
-    fn iter_hashes(&self) -> impl Iterator<Item = Hash> {
-        self.stripes.iter().copied().chain(self.page)
-    }
-}
-
 impl Manifest {
     /// Returns whether a restored manifest differs from the committed one.
     pub(super) fn has_unpublished_losses(&self) -> bool {
@@ -121,15 +115,15 @@ impl Manifest {
         });
     }
 
-    /// Returns what the salvage of a lost stripe needs besides that stripe: the root that lists it, and the dictionary
-    /// of its segment.
+    /// Returns what the salvage of a lost stripe needs besides that stripe: the root and the subpages that
+    /// lead to it, and the dictionary of its segment.
     pub(super) fn list_salvage_dependencies(&self) -> BTreeSet<Hash> {
         let segments = self.segments.iter().filter(|segment| segment.has_gaps);
-        let stripes = segments.flat_map(|segment| segment.stripes.iter().copied());
+        let stripes = segments.flat_map(|segment| segment.stripes.iter().chain(&segment.subpages).copied());
         stripes.chain(self.root.filter(|_| self.has_unpublished_losses())).collect()
     }
 
-    /// A segment whose page is in `lost` keeps no stripe.
+    /// The stripes of a page or subpage in `lost` have never been loaded, so they are given up too.
     pub(super) fn remove_lost_stripes(&mut self, lost: &BTreeSet<Hash>) {
         for segment in &mut self.segments {
             if segment.iter_hashes().any(|hash| lost.contains(&hash)) {

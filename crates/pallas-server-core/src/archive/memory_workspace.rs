@@ -78,7 +78,12 @@ pub struct MemoryWorkspace<Entry> {
     /// The installed segments' entries, followed by whatever the caller has appended.
     pub log: Vec<Entry>,
     pub run_query: fn(&[Entry], Query) -> Result<QueryResult, QueryFailure>,
+    /// One in this many entries gets a stripe of an attachment. That stripe holds no entry, so the log is whole without it.
+    pub attachment_interval: Option<u64>,
+    /// Whether segments may be installed before their attachments are ingested.
+    pub allows_pending_attachments: bool,
     entries_per_stripe: usize,
+    installed_stripes: BTreeSet<Hash>,
     ingested: BTreeMap<Hash, Vec<Entry>>,
     /// The last position of each installed block.
     block_ends: BTreeSet<u64>,
@@ -91,7 +96,10 @@ impl<Entry> MemoryWorkspace<Entry> {
             files,
             log: Vec::new(),
             run_query,
+            attachment_interval: None,
+            allows_pending_attachments: false,
             entries_per_stripe,
+            installed_stripes: BTreeSet::new(),
             ingested: BTreeMap::new(),
             block_ends: BTreeSet::new(),
         }
@@ -145,10 +153,23 @@ impl<Entry: MemoryEntry> WorkspaceIo for MemoryWorkspace<Entry> {
 
     fn install_segments(&mut self, listings: &[SegmentListing]) -> WorkResult<()> {
         let (mut sealed, mut block_ends) = (Vec::new(), BTreeSet::new());
-        for hash in listings.iter().flat_map(|listing| &listing.stripes) {
-            sealed.extend_from_slice(self.ingested.get(hash).ok_or(WorkError::Damaged(*hash))?);
+        let (hashes, mut pending) = (listings.iter().flat_map(|listing| &listing.stripes), BTreeSet::new());
+        for &hash in hashes.clone() {
+            match self.ingested.get(&hash) {
+                Some(entries) => sealed.extend_from_slice(entries),
+                None => _ = pending.insert(hash),
+            }
             block_ends.insert(sealed.len() as u64);
         }
+        if self.allows_pending_attachments && !pending.is_empty() {
+            for stripe in sealed.iter().filter_map(|entry| self.encode_attachment(entry)) {
+                pending.remove(&Hash::compute(&stripe));
+            }
+        }
+        if let Some(&hash) = pending.first() {
+            return Err(WorkError::Damaged(hash));
+        }
+        self.installed_stripes = hashes.copied().collect();
         self.block_ends = block_ends;
         self.log.splice(..sealed.len().min(self.log.len()), sealed);
         Ok(())
@@ -218,17 +239,45 @@ impl<Entry: MemoryEntry> MemoryWorkspace<Entry> {
     }
 
     fn write_blocks(&mut self, blocks: Vec<Block<Entry>>) -> WorkResult {
-        let (mut stripes, mut raw_bytes) = (Vec::new(), 0);
+        let (mut stripes, mut attachments, mut raw_bytes) = (Vec::new(), Vec::new(), 0);
         for block in blocks {
             let encoded = postcard::to_stdvec(&block).map_err(WorkError::from_cause)?;
             raw_bytes += encoded.len() as u64;
             // The space budget relies on a segment being compressed about as well as its batches.
-            let stripe = compress(&encoded);
-            let content = StripeContent { hash: Hash::compute(&stripe), size: stripe.len() as u32 };
-            self.ingest_stripe(content.hash, &stripe)?;
-            self.write_stripe(content.hash, stripe.into())?;
-            stripes.push(content);
+            stripes.push(self.add_stripe(compress(&encoded))?);
+            for (position, entry) in (block.0..).zip(&block.1) {
+                let Some(stripe) = self.encode_attachment(entry) else { continue };
+                // A merge takes over the listed attachments, without reading them.
+                if self.block_ends.last().is_none_or(|&sealed_position| position > sealed_position) {
+                    attachments.push(self.add_stripe(stripe)?);
+                } else if self.installed_stripes.contains(&Hash::compute(&stripe)) {
+                    attachments.push(describe_stripe(&stripe));
+                }
+            }
         }
-        Ok(WorkOutput::Built { attachment_count: 0, raw_bytes, stripes })
+        Ok(WorkOutput::Built {
+            attachment_count: attachments.len(),
+            raw_bytes,
+            stripes: [stripes, attachments].concat(),
+        })
     }
+
+    fn add_stripe(&mut self, stripe: Vec<u8>) -> WorkResult<StripeContent> {
+        let content = describe_stripe(&stripe);
+        self.ingest_stripe(content.hash, &stripe)?;
+        self.write_stripe(content.hash, stripe.into())?;
+        Ok(content)
+    }
+
+    /// Returns `None` unless `entry` is one of those that `attachment_interval` selects.
+    fn encode_attachment(&self, entry: &Entry) -> Option<Vec<u8>> {
+        let interval = self.attachment_interval?;
+        let id = u64::from_le_bytes(*Hash::compute(&postcard::to_stdvec(entry).ok()?).0.first_chunk()?);
+        let empty_block: Block<Entry> = id.is_multiple_of(interval).then(|| (id, Vec::new()))?;
+        Some(compress(&postcard::to_stdvec(&empty_block).ok()?))
+    }
+}
+
+fn describe_stripe(stripe: &[u8]) -> StripeContent {
+    StripeContent { hash: Hash::compute(stripe), size: stripe.len() as u32 }
 }

@@ -49,7 +49,7 @@ use self::context::{Context, SharedState, UnsealedTail};
 pub(crate) use self::coverage::{Shortfall, select_needed_holders};
 pub use self::effect::*;
 use self::maintenance::{Maintenance, is_mobile, iter_pages_without_mobile_copy};
-pub use self::manifest::{Manifest, Segment};
+pub use self::manifest::{HolderDigests, Manifest, Page, Segment};
 pub use self::prefetch::Prefetcher;
 pub(crate) use self::progress::ProgressMeter;
 pub(crate) use self::readiness::list_quorum_needs;

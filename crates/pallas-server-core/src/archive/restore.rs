@@ -19,7 +19,7 @@ use super::config::RestorePolicy;
 use super::context::Context;
 use super::coverage::{Shortfall, StripeShortfalls, name_needed_devices};
 use super::effect::{JobId, LocalInventory, Work, WorkError, WorkOutput, Workspace};
-use super::manifest::Manifest;
+use super::manifest::{Manifest, Page};
 use super::progress::ProgressMeter;
 use super::pull::{Fetch, FetchReason, Priority, StripeFetcher};
 use super::status::RestoreStatus;
@@ -31,6 +31,8 @@ const REREAD_INTERVAL: Duration = Duration::from_secs(15);
 const STRIPES_PER_DICTIONARY_STRIPE: usize = 8;
 /// The record store decodes a small segment in full, so its stripes come first too, while the transfer hides that time.
 const SMALL_SEGMENT_STRIPE_COUNT: usize = 20;
+/// After those stripes, but before the others, because the status predicts nothing until the whole manifest is read.
+const ATTACHMENT_SUBPAGE_RANK: usize = usize::MAX / 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum StripeKind {
@@ -258,7 +260,7 @@ impl Restore {
         self.verification_meter.record_total(context.now, self.verified_bytes);
     }
 
-    fn is_manifest_read(&self) -> bool {
+    pub fn is_manifest_read(&self) -> bool {
         self.is_root_read() && self.unverified.values().all(|unverified| unverified.kind != StripeKind::Page)
     }
 
@@ -378,35 +380,52 @@ impl Restore {
                     self.acquire_stripe(context, stripe, kind, Some(0));
                 }
             }
-            Some((_, StripeKind::Page)) => {
-                let mut stripes = self.manifest.load_page(hash, payload)?;
-                if let RestorePurpose::Salvage { awaited_stripes, shared_position, .. } = &self.purpose
-                    && let Some(segment) = self.manifest.segments.iter_mut().find(|segment| segment.page == Some(hash))
-                    && segment.positions.end() <= shared_position
-                {
-                    segment.remove_stripes(awaited_stripes);
-                    stripes.retain(|stripe| !awaited_stripes.contains(&stripe.hash()));
-                }
-                let segment = self.manifest.segments.iter().find(|segment| segment.page == Some(hash));
-                let mut attachments =
-                    stripes.split_off(segment.map_or(stripes.len(), |segment| segment.split_stripes().0.len()));
-                if self.policy == RestorePolicy::DeferAttachments {
-                    self.remote_stripes.extend(attachments.drain(..).map(|stripe| stripe.hash()));
-                }
-                let urgent_count =
-                    stripes.len().div_ceil(STRIPES_PER_DICTIONARY_STRIPE).max(SMALL_SEGMENT_STRIPE_COUNT);
-                for (index, stripe) in stripes.into_iter().enumerate() {
-                    self.acquire_stripe(context, stripe, StripeKind::Data, (index < urgent_count).then_some(index));
-                }
-                for stripe in attachments {
-                    self.acquire_stripe(context, stripe, StripeKind::Data, None);
-                }
-            }
+            Some((_, StripeKind::Page)) => self.load_page(context, hash, payload)?,
             // The page of a drill is no newer than what this server knows.
             Some((_, StripeKind::Presence)) if self.purpose != RestorePurpose::Drill => {
                 context.presence.restore_page(payload)?
             }
             Some((_, StripeKind::Presence | StripeKind::Data)) | None => {}
+        }
+        Ok(())
+    }
+
+    fn load_page(&mut self, context: &mut Context, hash: Hash, payload: &[u8]) -> Result<(), DecodeError> {
+        let mut page = Page::clone(&*self.manifest.load_page(hash, payload)?);
+        let mut segments = self.manifest.segments.iter_mut();
+        let Some(segment) = segments.find(|segment| segment.iter_pages().any(|page| page == hash)) else {
+            return Ok(());
+        };
+        let urgent_count = if segment.page == Some(hash) {
+            let record_count = page.records.len() + page.subpage_record_count;
+            record_count.div_ceil(STRIPES_PER_DICTIONARY_STRIPE).max(SMALL_SEGMENT_STRIPE_COUNT)
+        } else {
+            0
+        };
+        if let RestorePurpose::Salvage { awaited_stripes, shared_position, .. } = &self.purpose
+            && segment.positions.end() <= shared_position
+        {
+            segment.remove_stripes(awaited_stripes);
+            for stripes in
+                [&mut page.records, &mut page.attachments, &mut page.record_subpages, &mut page.attachment_subpages]
+            {
+                stripes.retain(|stripe| !awaited_stripes.contains(&stripe.hash()));
+            }
+        }
+        for subpage in page.record_subpages {
+            self.acquire_stripe(context, subpage, StripeKind::Page, Some(0));
+        }
+        for (index, stripe) in page.records.into_iter().enumerate() {
+            self.acquire_stripe(context, stripe, StripeKind::Data, (index < urgent_count).then_some(index));
+        }
+        for subpage in page.attachment_subpages {
+            self.acquire_stripe(context, subpage, StripeKind::Page, Some(ATTACHMENT_SUBPAGE_RANK));
+        }
+        for stripe in page.attachments {
+            match self.policy {
+                RestorePolicy::Full => self.acquire_stripe(context, stripe, StripeKind::Data, None),
+                RestorePolicy::DeferAttachments => self.remote_stripes.push(stripe.hash()),
+            }
         }
         Ok(())
     }

@@ -8,10 +8,11 @@ use pallas_codec::entry::WritePosition;
 use pallas_codec::hash::Hash;
 use pallas_codec::keyring::Keyring;
 use pallas_wire::query::{Query, QueryResult};
-use pallas_wire::stripe::{FragmentId, StripeContent, verify_stripe};
+use pallas_wire::stripe::{FragmentId, Stripe, StripeContent, verify_stripe};
 
 use super::coding::{StripeCoder, decrypt_metadata, encrypt_metadata};
 use super::effect::{LocalInventory, SegmentListing, Work, WorkError, WorkOutput};
+use super::manifest::HolderDigests;
 use super::replay::{QueryFailure, read_writes};
 use crate::erasure::{ErasedValues, ErasureSurvey};
 
@@ -75,6 +76,9 @@ pub fn run_work(io: &mut impl WorkspaceIo, keyring: &Keyring, work: Work) -> Wor
                 fragments: coder.encode_fragments(&read_verified_stripe(io, hash)?, &indexes)?,
             })
         }
+        Work::DigestFragments(lists) => {
+            Ok(WorkOutput::Digested(lists.iter().map(|stripes| digest_fragments(io, keyring, stripes)).collect()))
+        }
         Work::RetainStripes(hashes) | Work::DeleteOlderCopy { stripes: hashes, .. } => {
             io.retain_stripes(hashes).map(|()| WorkOutput::Done)
         }
@@ -121,6 +125,21 @@ fn collect_fragments(
         io.write_fragment(FragmentId { index: *index, ..first_id }, fragment.clone())?;
     }
     Ok(WorkOutput::Incomplete { hash, kept_indexes: fragments.into_iter().map(|(index, _)| index).collect() })
+}
+
+/// Fails with the hash of the first of `stripes` that the disk cannot supply.
+fn digest_fragments(io: &mut impl WorkspaceIo, keyring: &Keyring, stripes: &[Stripe]) -> Result<HolderDigests, Hash> {
+    let mut digests = HolderDigests::default();
+    for stripe in stripes {
+        let content = read_verified_stripe(io, stripe.hash()).map_err(|_| stripe.hash())?;
+        let indexes = stripe.locations.iter().map(|location| location.index);
+        let fragments =
+            StripeCoder::new(keyring, stripe.hash(), stripe.data_count).encode_unverified(&content, indexes);
+        for (location, fragment) in stripe.locations.iter().zip(fragments) {
+            digests.toggle_fragment(location.holder, &fragment);
+        }
+    }
+    Ok(digests)
 }
 
 fn write_metadata(io: &mut impl WorkspaceIo, keyring: &Keyring, payload: &[u8]) -> WorkResult<StripeContent> {

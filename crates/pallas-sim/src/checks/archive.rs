@@ -103,11 +103,8 @@ impl ArchiveMonitor {
         let Some(root) = value.archive.manifest.as_ref().filter(|_| parent.archive != value.archive) else { return };
         let mut manifest =
             Manifest::decode_root(Arc::new(root.clone()), &self.metadata[&root.hash()]).expect("a new root decodes");
-        for page in Vec::from_iter(manifest.iter_required_stripes().map(|stripe| stripe.hash())) {
-            if page != root.hash() {
-                manifest.load_page(page, &self.metadata[&page]).expect("a new page decodes");
-            }
-        }
+        let unreadable_pages = manifest.load_pages(|hash| self.metadata.get(&hash).cloned());
+        assert!(unreadable_pages.is_empty(), "the new pages {unreadable_pages:?} do not decode");
         let listed: BTreeSet<Hash> = self.iter_required_stripes(parent).map(Stripe::hash).collect();
         // Audits may have thinned the result of a merge while it was staged, so only sealed segments are checked.
         let sealed_segments =

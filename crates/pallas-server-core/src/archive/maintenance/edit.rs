@@ -33,6 +33,9 @@ pub(super) enum Edit {
     Unstage(RangeInclusive<WritePosition>),
     /// Removes the stripes of erased chunks. The blocks that name them stay valid (rule E3).
     RemoveAttachments(BTreeSet<Hash>),
+    /// Writes the pages of a segment again that are too large for the format level, or lack digests.
+    RewritePages(RangeInclusive<WritePosition>),
+    /// Leaves it to the caller to invalidate the pages that list the stripe, because that reads all segments.
     Relocate {
         hash: Hash,
         data_count: u8,
@@ -56,7 +59,7 @@ impl Edit {
             Self::Append { placed, .. } | Self::Stage(placed) => {
                 placed.new_stripes.iter().map(|stripe| Stripe::clone(stripe)).collect()
             }
-            Self::Promote(_) | Self::Unstage(_) | Self::RemoveAttachments(_) => Vec::new(),
+            Self::Promote(_) | Self::Unstage(_) | Self::RemoveAttachments(_) | Self::RewritePages(_) => Vec::new(),
             Self::Relocate { hash, data_count, added, .. } => {
                 Vec::from_iter(manifest.get_stripe(*hash).map(|listed| Stripe {
                     content: listed.content,
@@ -89,6 +92,10 @@ impl Edit {
             Self::RemoveAttachments(hashes) => {
                 manifest.iter_all_segments_mut().for_each(|segment| segment.remove_stripes(hashes));
                 true
+            }
+            Self::RewritePages(positions) => {
+                let segment = manifest.segments.iter_mut().find(|segment| segment.positions == *positions);
+                segment.map(|segment| segment.page = None).is_some()
             }
             Self::Relocate { hash, data_count, added, removed } => {
                 let Some(listed) = manifest.get_stripe(*hash).filter(|listed| listed.data_count == *data_count) else {
@@ -137,9 +144,6 @@ fn relocate_fragments(
             RareState::FragmentRepaired.record();
             stripe.locations.push(location);
         }
-    }
-    for segment in manifest.iter_all_segments_mut().filter(|segment| segment.stripes.contains(&stripe.hash())) {
-        segment.page = None;
     }
     stripe.sort_locations();
     manifest.insert_stripe(Arc::new(stripe));

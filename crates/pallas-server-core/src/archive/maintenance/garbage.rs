@@ -1,7 +1,6 @@
 //! The deletion of fragments that this server has stopped listing (rule D2).
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::sync::Arc;
 use std::time::Duration;
 
 use pallas_codec::hash::Hash;
@@ -147,18 +146,16 @@ impl Garbage {
     ) {
         // Audits delete these too, unless an older generation has placed them.
         let dependencies = previous.list_salvage_dependencies();
-        for stripe in previous.iter_stripes().filter(|stripe| !dependencies.contains(&stripe.hash())) {
-            if !current.get_stripe(stripe.hash()).is_some_and(|listed| Arc::ptr_eq(listed, stripe)) {
-                let is_unlisted = |location: &&FragmentLocation| {
-                    !current.is_listed(location.holder, stripe.get_fragment_id(location.index))
-                };
-                self.add_fragments(
-                    context,
-                    stripe,
-                    stripe.locations.iter().filter(is_unlisted),
-                    root_job.unwrap_or_default(),
-                );
-            }
+        for stripe in previous.iter_changed_stripes(current).filter(|stripe| !dependencies.contains(&stripe.hash())) {
+            let is_unlisted = |location: &&FragmentLocation| {
+                !current.is_listed(location.holder, stripe.get_fragment_id(location.index))
+            };
+            self.add_fragments(
+                context,
+                stripe,
+                stripe.locations.iter().filter(is_unlisted),
+                root_job.unwrap_or_default(),
+            );
         }
         self.schedule_burst(context.now);
     }

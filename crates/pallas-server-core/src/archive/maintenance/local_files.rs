@@ -89,8 +89,7 @@ impl LocalFiles {
         if !context.is_due(self.last_scrubbed_at + spacing) {
             return;
         }
-        let hashes = || manifest.iter_stripes().map(|stripe| stripe.hash());
-        if let Some(hash) = hashes().find(|&hash| hash > self.last_scrubbed).or_else(|| hashes().next()) {
+        if let Some(hash) = manifest.iter_stripes_after(self.last_scrubbed).next().map(|stripe| stripe.hash()) {
             context.start_work(self.scrub_job, Workspace::Live, Work::VerifyStripe(hash));
             (self.last_scrubbed, self.scrubbed_count) = (hash, self.scrubbed_count + 1);
         }

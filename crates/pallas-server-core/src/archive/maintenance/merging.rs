@@ -265,7 +265,8 @@ fn is_as_durable_as_inputs<'a>(
         return false;
     }
     let required_durability = find_required_durability(manifest, planner, merged);
-    let mut new_stripes = merged_stripes.filter(|stripe| inputs().all(|input| !input.stripes.contains(&stripe.hash())));
+    let input_hashes = BTreeSet::from_iter(inputs().flat_map(|input| &input.stripes));
+    let mut new_stripes = merged_stripes.filter(|stripe| !input_hashes.contains(&stripe.hash()));
     new_stripes.all(|stripe| {
         planner.compute_durable_margin(stripe) >= required_margin
             && required_durability.is_none_or(|required| planner.measure_durability(stripe).may_replace(required))

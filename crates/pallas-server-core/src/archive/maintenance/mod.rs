@@ -13,6 +13,7 @@ mod jobs;
 mod local_files;
 mod merging;
 mod page_repair;
+mod page_upgrade;
 mod presence_loader;
 mod publisher;
 mod readiness_monitor;
@@ -23,6 +24,7 @@ mod sealing;
 mod spreading;
 mod stripe_states;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use pallas_codec::entry::WritePosition;
@@ -285,6 +287,12 @@ impl Maintenance {
                 let outcome = self.jobs.on_built(context, &self.manifest, job, stripes, attachment_count, raw_bytes);
                 self.handle_build_outcome(context, job, outcome);
             }
+            Ok(WorkOutput::Digested(results)) if self.jobs.is_running(job) => {
+                for &hash in results.iter().filter_map(|result| result.as_ref().err()) {
+                    self.stripe_states.on_stripe_needed(context, &self.manifest, hash);
+                }
+                self.publisher.on_digested(context, job, results);
+            }
             Ok(WorkOutput::Encoded { hash, fragments }) => self.jobs.placer.on_encoded(job, hash, fragments),
             Ok(_) => {}
             Err(error) if self.jobs.is_running(job) => self.abandon_job(context, job, error),
@@ -329,14 +337,7 @@ impl Maintenance {
             return;
         };
         let new_stripes: Vec<Arc<Stripe>> = stripes.into_iter().map(Arc::new).collect();
-        let create_segment = |positions| Segment {
-            positions,
-            raw_bytes,
-            has_gaps: false,
-            page: None,
-            stripes: built_hashes.clone(),
-            attachment_count,
-        };
+        let create_segment = |positions| Segment::new(positions, raw_bytes, built_hashes.clone(), attachment_count);
         let edits = match purpose {
             Purpose::Manifest(_) => {
                 return self.publisher.on_metadata_placed(context, &mut self.jobs, id, &built_hashes, new_stripes);
@@ -524,7 +525,8 @@ impl Maintenance {
         if self.page_repair_job.is_some_and(|job| self.jobs.is_running(job)) {
             return;
         }
-        self.publisher.start_publication(context, &mut self.jobs, &mut self.garbage, &self.manifest, self.root.sealed);
+        let (sealed, is_local) = (self.root.sealed, self.stripe_states.create_local_filter());
+        self.publisher.start_publication(context, &mut self.jobs, &mut self.garbage, &self.manifest, sealed, is_local);
     }
 
     /// Audits delete the fragments of earlier epochs only under a deletion floor of this one.
@@ -570,7 +572,7 @@ impl Maintenance {
             self.is_manifest_repair_due = false;
             let manifest = &self.manifest;
             let pages =
-                Vec::from_iter(manifest.segments.iter().filter_map(|segment| segment.page).chain(manifest.root));
+                BTreeSet::from_iter(manifest.segments.iter().flat_map(Segment::iter_pages).chain(manifest.root));
             let is_selected = |hash| pages.contains(&hash) && self.stripe_states.get_state(hash) == StripeState::Local;
             let mut planner = Planner::new(context, manifest, Redundancy::measure(context.presence, manifest));
             self.repairer.start_repair(context, &mut self.jobs, manifest, &mut planner, is_selected);
@@ -618,6 +620,9 @@ impl Maintenance {
         } else if planner.layout.spreads_any_stripe() {
             // Nearly every scan of such a site promotes a merge, which must not postpone its repairs for ever.
             self.next_scan_at = self.next_scan_at.min(context.now + context.config.retry_delay);
+        }
+        if self.publisher.is_idle() && !self.jobs.has_unfinished(JobKind::Repair) {
+            self.publisher.queue_edits(None, page_upgrade::plan_page_upgrades(context, &self.manifest, is_local));
         }
         if context.presence.has_changed_snapshot() {
             self.publisher.request_publication();

@@ -12,7 +12,7 @@ use pallas_wire::stripe::{HolderId, Stripe};
 use super::jobs::{Jobs, Purpose};
 use crate::archive::context::Context;
 use crate::archive::effect::JobId;
-use crate::archive::manifest::Manifest;
+use crate::archive::manifest::{Manifest, Segment};
 use crate::archive::placement::{Placement, Planner, Redundancy};
 use crate::archive::space::SpaceUse;
 use crate::archive::status::JobKind;
@@ -23,12 +23,12 @@ pub(in crate::archive) fn is_mobile(presence: &Presence, holder: HolderId) -> bo
     presence.get_device(holder).is_some_and(|device| !presence.is_stable(device) && !presence.is_lost(device))
 }
 
-/// Iterates over the pages of the segments of `manifest` that the mobile devices cannot decode.
+/// Iterates over the pages and subpages of the segments of `manifest` that the mobile devices cannot decode.
 pub(in crate::archive) fn iter_pages_without_mobile_copy<'a>(
     presence: &Presence,
     manifest: &'a Manifest,
 ) -> impl Iterator<Item = &'a Arc<Stripe>> {
-    let pages = manifest.segments.iter().filter_map(|segment| manifest.get_stripe(segment.page?));
+    let pages = manifest.segments.iter().flat_map(Segment::iter_pages).filter_map(|hash| manifest.get_stripe(hash));
     pages.filter(|page| page.compute_margin(|holder| is_mobile(presence, holder)) < 0)
 }
 

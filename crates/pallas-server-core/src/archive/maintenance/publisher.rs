@@ -1,4 +1,5 @@
-//! Turns edits into a committed manifest: it places the changed pages, then the root, then proposes it (rule T5).
+//! Turns edits into a committed manifest: it places the changed subpages, the changed pages and the root, in this
+//! order, and then proposes the root (rule T5).
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -13,8 +14,8 @@ use super::edit::Edit;
 use super::garbage::Garbage;
 use super::jobs::{Jobs, Purpose};
 use crate::archive::context::Context;
-use crate::archive::effect::{JobId, Work};
-use crate::archive::manifest::Manifest;
+use crate::archive::effect::{JobId, Work, Workspace};
+use crate::archive::manifest::{HolderDigests, Manifest, Pagination};
 use crate::archive::space::SpaceUse;
 use crate::archive::status::JobKind;
 
@@ -29,10 +30,16 @@ impl QueuedEdit {
     fn has_reserved_space(&self) -> bool {
         matches!(self.edit, Edit::Append { .. } | Edit::Unstage(_))
     }
+
+    fn get_relocated_stripe(&self) -> Option<Hash> {
+        if let Edit::Relocate { hash, .. } = self.edit { Some(hash) } else { None }
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Step {
+    /// It begins with the digests of all changed pages, and is skipped without digests and subpages.
+    PlacingSubpages,
     /// The changed pages, followed by the presence statistics if they have changed.
     PlacingPages,
     PlacingRoot,
@@ -49,6 +56,14 @@ struct Publication {
     manifest: Manifest,
     sealed: LogPoint,
     step: Step,
+    /// `None` once the pages are placed, or if the root does not change.
+    pages: Option<UnplacedPages>,
+}
+
+struct UnplacedPages {
+    pagination: Pagination,
+    presence_page: Option<Vec<u8>>,
+    space_use: SpaceUse,
 }
 
 pub(super) struct Commit {
@@ -74,7 +89,7 @@ impl Publisher {
     /// Returns whether an uncommitted edit stages, promotes or drops a segment, or removes attachments.
     pub fn has_staging_edits(&self) -> bool {
         let mut edits = self.queued.iter().chain(self.current.iter().map(|current| &current.edits)).flatten();
-        edits.any(|queued| !matches!(queued.edit, Edit::Append { .. } | Edit::Relocate { .. }))
+        edits.any(|queued| !matches!(queued.edit, Edit::Append { .. } | Edit::Relocate { .. } | Edit::RewritePages(_)))
     }
 
     /// Returns whether no publication is running, and the next one extends the sealed history.
@@ -97,6 +112,7 @@ impl Publisher {
         }
     }
 
+    /// `is_local` tells whether the server's disk has a stripe.
     pub fn start_publication(
         &mut self,
         context: &mut Context,
@@ -104,6 +120,7 @@ impl Publisher {
         garbage: &mut Garbage,
         committed: &Manifest,
         mut sealed: LogPoint,
+        is_local: impl Fn(Hash) -> bool,
     ) {
         if self.queued.is_none() || self.current.is_some() || !jobs.may_start(context, JobKind::Manifest) {
             return;
@@ -125,18 +142,29 @@ impl Publisher {
         self.queued.iter_mut().for_each(|queued| queued.retain(|edit| !failed_jobs.contains(&edit.job)));
         tracing::debug!(edit_count = edits.len(), "publishing a manifest");
 
-        let changed_segments = manifest.iter_all_segments().filter(|segment| segment.page.is_none());
-        let mut payloads: Vec<Vec<u8>> = changed_segments.map(|segment| manifest.encode_page(segment)).collect();
+        manifest.invalidate_pages(&edits.iter().filter_map(QueuedEdit::get_relocated_stripe).collect());
+        let mut pagination = Pagination::plan(context.config, context.state.format_level, &manifest, committed);
+        let undigested = pagination.list_undigested_fragments(context.config.max_digested_bytes, is_local);
         let presence_page = if self.edit_limit.is_none() { context.presence.encode_changed_page() } else { None };
         // While a seal has no space, the edits that free some may use its reservation.
         let is_reserved = presence_page.is_none()
             && (edits.iter().all(QueuedEdit::has_reserved_space)
                 || !context.compute_balances(committed).can_seal_admitted_writes(|_| 0));
-        payloads.extend(presence_page);
-        self.current =
-            Some(Publication { edits, metadata_jobs: Vec::new(), manifest, sealed, step: Step::PlacingPages });
         let space_use = if is_reserved { SpaceUse::Seal } else { SpaceUse::Erasure };
-        jobs.start_build(context, Purpose::Manifest(space_use), Work::BuildMetadata(payloads));
+        let pages = Some(UnplacedPages { pagination, presence_page, space_use });
+        let publication =
+            Publication { edits, metadata_jobs: Vec::new(), manifest, sealed, step: Step::PlacingSubpages, pages };
+        let publication = self.current.insert(publication);
+        let work =
+            if undigested.is_empty() { publication.build_first_pages() } else { Work::DigestFragments(undigested) };
+        jobs.start_build(context, Purpose::Manifest(space_use), work);
+    }
+
+    /// Continues `job` with the `results` of its [`Work::DigestFragments`].
+    pub fn on_digested(&mut self, context: &mut Context, job: JobId, results: Vec<Result<HolderDigests, Hash>>) {
+        let Some(publication) = &mut self.current else { return };
+        publication.get_pages_mut().pagination.apply_digests(results.into_iter().map(Result::ok));
+        context.start_work(job, Workspace::Live, publication.build_first_pages());
     }
 
     fn take_edits(&mut self) -> Vec<QueuedEdit> {
@@ -181,9 +209,10 @@ impl Publisher {
         if edits.iter().filter(|queued| queued.edit.apply(&mut manifest, &mut sealed)).count() > 0 {
             manifest.remove_unreachable_stripes();
             // The root still lists their pages.
-            committed.iter_pages().for_each(|page| manifest.insert_stripe(page.clone()));
+            committed.iter_root_pages().for_each(|page| manifest.insert_stripe(page.clone()));
         }
-        self.current = Some(Publication { edits, metadata_jobs: Vec::new(), manifest, sealed, step: Step::Ready });
+        self.current =
+            Some(Publication { edits, metadata_jobs: Vec::new(), manifest, sealed, step: Step::Ready, pages: None });
     }
 
     pub fn on_metadata_placed(
@@ -194,23 +223,20 @@ impl Publisher {
         hashes: &[Hash],
         new_stripes: Vec<Arc<Stripe>>,
     ) {
-        let Some(Publication { metadata_jobs, manifest, step, .. }) = &mut self.current else { return };
-        metadata_jobs.push(job);
-        new_stripes.into_iter().for_each(|stripe| manifest.insert_stripe(stripe));
-        let mut hashes = hashes.iter().copied();
-        if *step == Step::PlacingRoot {
-            manifest.root = hashes.next();
-            manifest.remove_unreachable_stripes();
-            *step = Step::Ready;
-            return;
-        }
-        for segment in manifest.iter_all_segments_mut().filter(|segment| segment.page.is_none()) {
-            segment.page = hashes.next();
-        }
-        manifest.presence_page = hashes.next().or(manifest.presence_page);
-        *step = Step::PlacingRoot;
-        let payloads = vec![manifest.encode_root()];
-        jobs.start_build(context, Purpose::Manifest(SpaceUse::Manifest), Work::BuildMetadata(payloads));
+        let Some(publication) = &mut self.current else { return };
+        publication.metadata_jobs.push(job);
+        new_stripes.into_iter().for_each(|stripe| publication.manifest.insert_stripe(stripe));
+        let (space_use, work) = match publication.step {
+            Step::PlacingSubpages => (publication.get_pages_mut().space_use, publication.build_pages(hashes)),
+            Step::PlacingPages => (SpaceUse::Manifest, publication.build_root(hashes)),
+            Step::PlacingRoot | Step::Ready | Step::Proposed { .. } => {
+                publication.manifest.root = hashes.first().copied();
+                publication.manifest.remove_unreachable_stripes();
+                publication.step = Step::Ready;
+                return;
+            }
+        };
+        jobs.start_build(context, Purpose::Manifest(space_use), work);
     }
 
     /// Queues the edits of a publication again after its pages or root could not be placed.
@@ -252,6 +278,37 @@ impl Publisher {
 }
 
 impl Publication {
+    fn get_pages_mut(&mut self) -> &mut UnplacedPages {
+        self.pages.as_mut().expect("the pages are not placed yet")
+    }
+
+    /// Returns the work that builds the new subpages, or the pages if there are none.
+    fn build_first_pages(&mut self) -> Work {
+        let payloads = self.get_pages_mut().pagination.encode_new_subpages();
+        if payloads.is_empty() { self.build_pages(&[]) } else { Work::BuildMetadata(payloads) }
+    }
+
+    /// `subpage_hashes` are those of the placed subpages.
+    fn build_pages(&mut self, subpage_hashes: &[Hash]) -> Work {
+        let pages = self.pages.as_mut().expect("the pages are not placed yet");
+        pages.pagination.install_subpages(&mut self.manifest, subpage_hashes);
+        self.step = Step::PlacingPages;
+        Work::BuildMetadata(
+            pages.pagination.encode_segment_pages().into_iter().chain(pages.presence_page.take()).collect(),
+        )
+    }
+
+    /// `page_hashes` are those of the placed pages.
+    fn build_root(&mut self, page_hashes: &[Hash]) -> Work {
+        let mut hashes = page_hashes.iter().copied();
+        if let Some(pages) = self.pages.take() {
+            pages.pagination.install_segment_pages(&mut self.manifest, &mut hashes);
+        }
+        self.manifest.presence_page = hashes.next().or(self.manifest.presence_page);
+        self.step = Step::PlacingRoot;
+        Work::BuildMetadata(vec![self.manifest.encode_root()])
+    }
+
     /// Lists the jobs of which this publication has the last edits, given the edits that are still `queued`.
     fn list_completed_jobs(&self, queued: Option<&[QueuedEdit]>) -> Vec<JobId> {
         let list_jobs = |edits: &[QueuedEdit]| BTreeSet::from_iter(edits.iter().filter_map(|edit| edit.job));

@@ -11,6 +11,7 @@ use pallas_wire::stripe::Stripe;
 use super::edit::Edit;
 use super::jobs::{Jobs, Purpose};
 use super::merging::find_required_durability;
+use super::page_upgrade::may_replace_page;
 use crate::archive::context::Context;
 use crate::archive::effect::Work;
 use crate::archive::manifest::{Manifest, Segment};
@@ -88,14 +89,9 @@ fn create_planner(context: &Context, manifest: &Manifest) -> Planner {
     Planner::new(context, manifest, Redundancy::measure(context.presence, manifest))
 }
 
-/// Frees the erased chunks in `hashes` ahead of their blocks. That replaces the page of their segment, so it is done
-/// only while three quarters as many devices are connected as hold that page.
+/// Frees the erased chunks in `hashes` ahead of their blocks. That replaces the page of their segment.
 pub(super) fn remove_attachments(context: &Context, manifest: &Manifest, hashes: &BTreeSet<Hash>) -> Option<Edit> {
-    let online_count = context.presence.iter().filter(|(_, device)| device.is_eligible()).count();
-    let segments = manifest.segments.iter().filter(|segment| {
-        let page = segment.page.and_then(|hash| manifest.get_stripe(hash));
-        page.is_some_and(|page| 4 * online_count >= 3 * page.count_fragments_by_holder(|_| true).len())
-    });
+    let segments = manifest.segments.iter().filter(|segment| may_replace_page(context, manifest, segment));
     let removed = BTreeSet::from_iter(
         segments.flat_map(|segment| &segment.stripes).copied().filter(|hash| hashes.contains(hash)),
     );

@@ -209,7 +209,8 @@ impl Salvager {
         let mut hashes = BTreeSet::new();
         for branch in branches.iter().filter(|branch| !branch.missing_ranges.is_empty()) {
             let restore = self.sources.get(&branch.version)?.restore.as_ref().filter(|restore| {
-                restore.is_root_read() && restore.manifest.segments.iter().all(|segment| !segment.stripes.is_empty())
+                restore.is_manifest_read()
+                    && restore.manifest.segments.iter().all(|segment| !segment.stripes.is_empty())
             })?;
             hashes.extend(restore.manifest.iter_stripes().map(|stripe| stripe.hash()));
         }

@@ -3,6 +3,7 @@
 mod absences;
 mod airtime;
 mod deletion;
+mod pages;
 mod readiness;
 mod repair;
 mod restore;

@@ -73,6 +73,7 @@ pub struct Site {
     pub is_holding_commits: bool,
     /// The work that fails instead of running.
     pub is_failing: fn(&Work) -> bool,
+    format_level: FormatLevel,
     scratch: MemoryWorkspace<Bytes>,
     epoch: Epoch,
     /// By arrival time and sequence number, with the index of the device.
@@ -126,6 +127,7 @@ impl Site {
             expected_log: Vec::new(),
             is_holding_commits: false,
             is_failing: |_| false,
+            format_level: FormatLevel::CURRENT,
             scratch: create_workspace(MemoryFiles::default()),
             epoch: Epoch::default(),
             deliveries: BTreeMap::new(),
@@ -140,6 +142,10 @@ impl Site {
         site.finish_restore();
         site.run_for(SECOND);
         site
+    }
+
+    pub fn set_format_level(&mut self, format_level: FormatLevel) {
+        (self.format_level, self.archive.state.format_level) = (format_level, format_level);
     }
 
     pub fn add_devices(&mut self, count: usize, capacity_bytes: u64) {
@@ -166,7 +172,11 @@ impl Site {
         self.presence = Presence::new(self.config.presence_slot);
         self.link = Link::default();
         self.archive = Archive::new(self.config.clone(), self.epoch.into());
+        self.set_format_level(self.format_level);
+        let attachment_interval = self.live.attachment_interval;
         self.live = create_workspace(files);
+        self.live.attachment_interval = attachment_interval;
+        self.live.allows_pending_attachments = self.config.restore_policy != RestorePolicy::Full;
         self.deliveries.clear();
         self.medium = LinkModel::new(self.cell_count);
         self.archive.start_epoch(self.now, &mut self.presence, &mut self.link, self.epoch, self.root.clone());

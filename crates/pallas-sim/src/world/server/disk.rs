@@ -10,7 +10,7 @@ use pallas_model::execution::answer_from_log;
 use pallas_server_core::archive::memory_workspace::{MemoryFiles, MemoryWorkspace};
 use pallas_server_core::archive::worker::{WorkResult, run_work};
 use pallas_server_core::archive::{
-    ArchiveEffect, ArchiveEvent, JobId, QueryFailure, Work, WorkError, WorkOutput, Workspace,
+    ArchiveEffect, ArchiveEvent, JobId, QueryFailure, RestorePolicy, Work, WorkError, WorkOutput, Workspace,
 };
 use pallas_server_core::local_copy::{LocalValue, list_retained_stripes};
 use pallas_server_core::{Effect, Event, GenesisState, StoreEffect, run_store_effect};
@@ -21,6 +21,7 @@ use crate::action::ServerTask;
 use crate::checks::History;
 use crate::environment::{Environment, Situation};
 use crate::settings::KEYRING;
+use crate::settings::Settings;
 use crate::trace::Abbreviated;
 use crate::violation::Check;
 use crate::world::World;
@@ -115,16 +116,19 @@ pub(super) struct Workers {
 }
 
 impl Workers {
-    pub fn new(entries_per_stripe: usize) -> Self {
-        let mut live = MemoryWorkspace::new(MemoryFiles::default(), entries_per_stripe);
+    pub fn new(settings: &Settings) -> Self {
+        let mut live = MemoryWorkspace::new(MemoryFiles::default(), settings.entries_per_stripe);
         live.run_query = |log, query| {
             answer_from_log(log, &query, &[], &Default::default())
                 .result
                 .map_err(|error| QueryFailure(error.to_string()))
         };
+        let (scratch, salvage) = (live.clone(), live.clone());
+        live.attachment_interval = settings.attachment_interval;
+        live.allows_pending_attachments = settings.archive.restore_policy != RestorePolicy::Full;
         Self {
-            scratch: live.clone(),
-            salvage: live.clone(),
+            scratch,
+            salvage,
             live,
             staged_entries: Vec::new(),
             queue_end_times: [Duration::ZERO; 3],

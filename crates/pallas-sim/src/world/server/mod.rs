@@ -100,7 +100,7 @@ impl World {
             backup.seed_disk(&mut node.disk);
             machine.add_local_value(backup.value.clone());
         }
-        let workers = Workers::new(environment.settings.entries_per_stripe);
+        let workers = Workers::new(&environment.settings);
         node.process = Some(ServerProcess {
             machine,
             clock,

@@ -1,0 +1,348 @@
+//! The manifest: the segments of the sealed history, their stripes, and the holders of each.
+//!
+//! It is stored as a tree of stripes. The register names the root; the root names one page for each segment, and the
+//! presence statistics; a page names the stripes of its segment, those of a large one through subpages. A seal therefore
+//! writes one page and the root, and a repair the subpages that it has changed too.
+
+mod digests;
+mod page;
+mod pagination;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::{Bound, RangeInclusive};
+use std::sync::Arc;
+
+use pallas_codec::entry::WritePosition;
+use pallas_codec::hash::Hash;
+use pallas_codec::versioned::{DecodeError, Format};
+use pallas_wire::stripe::{FragmentId, FragmentLocation, HolderId, Stripe};
+use rustc_hash::FxHashSet;
+use serde::{Deserialize, Serialize};
+
+pub use self::digests::HolderDigests;
+pub use self::page::Page;
+pub(super) use self::pagination::Pagination;
+use super::effect::SegmentListing;
+
+const ROOT_FORMAT: Format = Format::new("manifest root", 1);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Segment {
+    pub positions: RangeInclusive<WritePosition>,
+    pub raw_bytes: u64,
+    /// Whether a forced recovery has given up entries at some of the positions.
+    pub has_gaps: bool,
+    /// `None` while the page has to be written.
+    pub(super) page: Option<Hash>,
+    /// Stored in the page. While that has to be written, they are those of the previous one.
+    #[serde(skip)]
+    pub(super) subpages: Vec<Hash>,
+    /// Stored in the page and the subpages.
+    #[serde(skip)]
+    pub stripes: Vec<Hash>,
+    /// How many of `stripes`, at their end, each hold one chunk of an attachment.
+    #[serde(skip)]
+    pub attachment_count: usize,
+}
+
+impl Segment {
+    /// Returns a segment whose page has to be written.
+    pub(super) fn new(
+        positions: RangeInclusive<WritePosition>,
+        raw_bytes: u64,
+        stripes: Vec<Hash>,
+        attachment_count: usize,
+    ) -> Self {
+        Self { positions, raw_bytes, has_gaps: false, page: None, subpages: Vec::new(), stripes, attachment_count }
+    }
+
+    /// Returns the other stripes, and those of attachments.
+    pub fn split_stripes(&self) -> (&[Hash], &[Hash]) {
+        self.stripes.split_at(self.stripes.len().saturating_sub(self.attachment_count))
+    }
+
+    /// Iterates over the subpages and the page.
+    pub(super) fn iter_pages(&self) -> impl Iterator<Item = Hash> {
+        self.subpages.iter().copied().chain(self.page)
+    }
+
+    /// Iterates over the stripes and the pages.
+    pub(super) fn iter_hashes(&self) -> impl Iterator<Item = Hash> {
+        self.stripes.iter().copied().chain(self.iter_pages())
+    }
+
+    /// Removes the stripes and the subpages with `hashes`.
+    pub(super) fn remove_stripes(&mut self, hashes: &BTreeSet<Hash>) {
+        self.attachment_count = self.split_stripes().1.iter().filter(|hash| !hashes.contains(hash)).count();
+        for listed in [&mut self.stripes, &mut self.subpages] {
+            if listed.extract_if(.., |hash| hashes.contains(hash)).count() > 0 {
+                self.page = None;
+            }
+        }
+    }
+
+    pub fn contains(&self, other: &Self) -> bool {
+        self.positions.contains(other.positions.start())
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct RootRecord {
+    segments: Vec<Segment>,
+    presence_page: Option<Hash>,
+    /// The stripes that the other fields name, and the pages of staged segments.
+    pages: Vec<Arc<Stripe>>,
+}
+
+/// A page that has been read or written, with the sizes of the stripes that it lists itself.
+#[derive(Clone, Debug)]
+struct LoadedPage {
+    page: Arc<Page>,
+    record_bytes: u64,
+    attachment_bytes: u64,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Manifest {
+    /// The sealed history, oldest first.
+    pub segments: Vec<Segment>,
+    /// Results of merges that replace their inputs once they are placed as widely. A new epoch abandons them.
+    pub staged_segments: Vec<Segment>,
+    pub(super) presence_page: Option<Hash>,
+    pub(super) root: Option<Hash>,
+    /// Every listed stripe (rule D2), those of the manifest included.
+    stripes: BTreeMap<Hash, Arc<Stripe>>,
+    pages: BTreeMap<Hash, LoadedPage>,
+    listed_bytes_by_holder: BTreeMap<HolderId, u64>,
+}
+
+impl Manifest {
+    /// Decodes the root. The segments have no stripes until [`Self::load_page`] has been called for their pages.
+    pub fn decode_root(root: Arc<Stripe>, payload: &[u8]) -> Result<Self, DecodeError> {
+        let RootRecord { segments, presence_page, pages } = ROOT_FORMAT.decode(payload)?;
+        let mut manifest = Self { segments, presence_page, root: Some(root.hash()), ..Self::default() };
+        pages.into_iter().chain([root]).for_each(|stripe| manifest.insert_stripe(stripe));
+        Ok(manifest)
+    }
+
+    /// Adds the stripes that the page `hash` names. The subpages of a segment follow its page, in any order.
+    pub fn load_page(&mut self, hash: Hash, payload: &[u8]) -> Result<Arc<Page>, DecodeError> {
+        let page = Page::decode(payload)?;
+        for segment in &mut self.segments {
+            if segment.page == Some(hash) {
+                segment.subpages = iter_hashes(page.iter_subpages()).collect();
+                segment.stripes = iter_hashes(page.iter_stripes()).collect();
+                segment.attachment_count = page.attachments.len();
+            } else if let Some(index) = segment.subpages.iter().position(|&subpage| subpage == hash) {
+                let later_pages = segment.subpages[index..].iter().filter_map(|hash| self.pages.get(hash));
+                let later = FxHashSet::from_iter(iter_hashes(later_pages.flat_map(|later| &later.page.records)));
+                let offset = segment.split_stripes().0.partition_point(|hash| !later.contains(hash));
+                segment.stripes.splice(offset..offset, iter_hashes(&page.records));
+                segment.stripes.extend(iter_hashes(&page.attachments));
+                segment.attachment_count += page.attachments.len();
+            }
+        }
+        page.iter_stripes().chain(page.iter_subpages()).for_each(|stripe| self.insert_stripe(stripe.clone()));
+        self.insert_page(hash, page);
+        Ok(self.pages[&hash].page.clone())
+    }
+
+    /// Loads every page and subpage whose payload `read_payload` returns, and returns the hashes of the others.
+    pub fn load_pages(&mut self, read_payload: impl Fn(Hash) -> Option<Vec<u8>>) -> BTreeSet<Hash> {
+        let page_hashes = Vec::from_iter(self.segments.iter().filter_map(|segment| segment.page));
+        let mut load_page = |hash| self.load_page(hash, &read_payload(hash)?).ok();
+        let mut unreadable = BTreeSet::new();
+        for hash in page_hashes {
+            let Some(page) = load_page(hash) else {
+                unreadable.insert(hash);
+                continue;
+            };
+            unreadable.extend(iter_hashes(page.iter_subpages()).filter(|&subpage| load_page(subpage).is_none()));
+        }
+        unreadable
+    }
+
+    fn insert_page(&mut self, hash: Hash, page: Page) {
+        let (record_bytes, attachment_bytes) = (sum_sizes(&page.records), sum_sizes(&page.attachments));
+        self.pages.insert(hash, LoadedPage { page: Arc::new(page), record_bytes, attachment_bytes });
+    }
+
+    /// Returns the page or subpage `hash` as it is stored, if it is loaded.
+    pub fn get_page(&self, hash: Hash) -> Option<&Page> {
+        self.pages.get(&hash).map(|loaded| loaded.page.as_ref())
+    }
+
+    pub(super) fn encode_root(&self) -> Vec<u8> {
+        ROOT_FORMAT.encode(&RootRecord {
+            segments: self.segments.clone(),
+            presence_page: self.presence_page,
+            pages: self.iter_root_pages().cloned().collect(),
+        })
+    }
+
+    pub fn get_stripe(&self, hash: Hash) -> Option<&Arc<Stripe>> {
+        self.stripes.get(&hash)
+    }
+
+    pub fn iter_stripes(&self) -> impl ExactSizeIterator<Item = &Arc<Stripe>> {
+        self.stripes.values()
+    }
+
+    /// Iterates over the stripes from the hash after `previous`, and then over the others.
+    pub(super) fn iter_stripes_after(&self, previous: Hash) -> impl Iterator<Item = &Arc<Stripe>> {
+        let later = self.stripes.range((Bound::Excluded(previous), Bound::Unbounded));
+        later.chain(self.stripes.range(..=previous)).map(|(_, stripe)| stripe)
+    }
+
+    /// Iterates over the pages and subpages of all segments, and the page of the presence statistics.
+    pub fn iter_pages(&self) -> impl Iterator<Item = &Arc<Stripe>> {
+        let hashes = self.iter_all_segments().flat_map(Segment::iter_pages).chain(self.presence_page);
+        hashes.filter_map(|hash| self.get_stripe(hash))
+    }
+
+    /// Iterates over those of [`Self::iter_pages`] that the root names.
+    pub(super) fn iter_root_pages(&self) -> impl Iterator<Item = &Arc<Stripe>> {
+        let hashes = self.iter_all_segments().filter_map(|segment| segment.page).chain(self.presence_page);
+        hashes.filter_map(|hash| self.get_stripe(hash))
+    }
+
+    pub fn iter_segment_stripes<'a>(&'a self, segment: &'a Segment) -> impl Iterator<Item = &'a Arc<Stripe>> {
+        segment.stripes.iter().filter_map(|&hash| self.get_stripe(hash))
+    }
+
+    /// Iterates over the stripes that a restore waits for.
+    pub fn iter_required_stripes(&self) -> impl Iterator<Item = &Arc<Stripe>> {
+        self.iter_required_hashes().filter_map(|hash| self.get_stripe(hash))
+    }
+
+    pub(super) fn iter_required_hashes(&self) -> impl Iterator<Item = Hash> {
+        self.segments.iter().flat_map(Segment::iter_hashes).chain(self.root)
+    }
+
+    pub(super) fn list_staged_stripes(&self) -> BTreeSet<&Hash> {
+        self.staged_segments.iter().flat_map(|segment| &segment.stripes).collect()
+    }
+
+    pub(super) fn iter_all_segments(&self) -> impl Iterator<Item = &Segment> {
+        self.segments.iter().chain(&self.staged_segments)
+    }
+
+    pub(super) fn iter_all_segments_mut(&mut self) -> impl Iterator<Item = &mut Segment> {
+        self.segments.iter_mut().chain(&mut self.staged_segments)
+    }
+
+    pub fn is_listed(&self, holder: HolderId, id: FragmentId) -> bool {
+        self.get_stripe(id.stripe).is_some_and(|stripe| {
+            stripe.data_count == id.data_count
+                && stripe.locations.contains(&FragmentLocation { holder, index: id.index })
+        })
+    }
+
+    /// Iterates over the listed fragments of `holder`.
+    pub fn iter_fragments_of(&self, holder: HolderId) -> impl Iterator<Item = FragmentId> {
+        self.iter_stripes().flat_map(move |stripe| {
+            let locations = stripe.locations.iter().filter(move |location| location.holder == holder);
+            locations.map(|location| stripe.get_fragment_id(location.index))
+        })
+    }
+
+    pub fn get_listed_bytes(&self, holder: HolderId) -> u64 {
+        self.listed_bytes_by_holder.get(&holder).copied().unwrap_or(0)
+    }
+
+    pub fn sum_metadata_bytes(&self) -> u64 {
+        let root = self.root.and_then(|hash| self.get_stripe(hash));
+        sum_sizes(self.iter_pages().chain(root))
+    }
+
+    /// Returns the size of `segments` before erasure coding.
+    pub fn sum_stored_bytes(&self, segments: &[Segment]) -> u64 {
+        segments
+            .iter()
+            .map(|segment| self.sum_segment_bytes(segment))
+            .map(|(records, attachments)| records + attachments)
+            .sum()
+    }
+
+    /// Returns the part of [`Self::sum_stored_bytes`] that is in stripes of attachments.
+    pub fn sum_attachment_bytes(&self, segments: &[Segment]) -> u64 {
+        segments.iter().map(|segment| self.sum_segment_bytes(segment).1).sum()
+    }
+
+    /// Returns the size of the other stripes of `segment`, and that of its attachments.
+    fn sum_segment_bytes(&self, segment: &Segment) -> (u64, u64) {
+        if segment.page.is_none() {
+            let sum_bytes = |hashes: &[Hash]| sum_sizes(hashes.iter().filter_map(|&hash| self.get_stripe(hash)));
+            return (sum_bytes(segment.split_stripes().0), sum_bytes(segment.split_stripes().1));
+        }
+        let pages = segment.iter_pages().filter_map(|hash| self.pages.get(&hash));
+        pages.fold((0, 0), |sums, page| (sums.0 + page.record_bytes, sums.1 + page.attachment_bytes))
+    }
+
+    pub(super) fn list_segments(&self) -> Vec<SegmentListing> {
+        let create_listing = |segment: &Segment| SegmentListing {
+            last_position: *segment.positions.end(),
+            stripes: segment.stripes.clone(),
+            has_gaps: segment.has_gaps,
+        };
+        self.segments.iter().map(create_listing).collect()
+    }
+
+    /// Adds `stripe`, or replaces the one with its hash.
+    pub(super) fn insert_stripe(&mut self, stripe: Arc<Stripe>) {
+        self.remove_stripe(stripe.hash());
+        let fragment_size = stripe.fragment_size();
+        for location in &stripe.locations {
+            *self.listed_bytes_by_holder.entry(location.holder).or_default() += fragment_size;
+        }
+        self.stripes.insert(stripe.hash(), stripe);
+    }
+
+    /// Has the page written again of each segment that lists one of `hashes` as a stripe or a subpage.
+    pub(super) fn invalidate_pages(&mut self, hashes: &FxHashSet<Hash>) {
+        for segment in self.iter_all_segments_mut().filter(|_| !hashes.is_empty()) {
+            if segment.stripes.iter().chain(&segment.subpages).any(|hash| hashes.contains(hash)) {
+                segment.page = None;
+            }
+        }
+    }
+
+    /// Iterates over the stripes that `other` does not list, or may list with other locations.
+    pub(super) fn iter_changed_stripes<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = &'a Arc<Stripe>> {
+        let mut others = other.stripes.iter().peekable();
+        let changed = self.stripes.iter().filter(move |&(hash, stripe)| {
+            while others.next_if(|&(other_hash, _)| other_hash < hash).is_some() {}
+            !others.peek().is_some_and(|&(_, other)| Arc::ptr_eq(other, stripe))
+        });
+        changed.map(|(_, stripe)| stripe)
+    }
+
+    /// Removes the stripes that are not reachable from the root.
+    pub(super) fn remove_unreachable_stripes(&mut self) {
+        let mut reachable = FxHashSet::with_capacity_and_hasher(self.stripes.len(), Default::default());
+        reachable
+            .extend(self.iter_all_segments().flat_map(Segment::iter_hashes).chain(self.presence_page).chain(self.root));
+        self.pages.retain(|hash, _| reachable.contains(hash));
+        let unreachable: Vec<Hash> = self.stripes.keys().filter(|hash| !reachable.contains(hash)).copied().collect();
+        unreachable.into_iter().for_each(|hash| self.remove_stripe(hash));
+        self.listed_bytes_by_holder.retain(|_, bytes| *bytes > 0);
+    }
+
+    fn remove_stripe(&mut self, hash: Hash) {
+        let Some(stripe) = self.stripes.remove(&hash) else { return };
+        let fragment_size = stripe.fragment_size();
+        for location in &stripe.locations {
+            self.listed_bytes_by_holder.entry(location.holder).and_modify(|bytes| *bytes -= fragment_size);
+        }
+    }
+}
+
+fn iter_hashes<'a>(stripes: impl IntoIterator<Item = &'a Arc<Stripe>>) -> impl Iterator<Item = Hash> {
+    stripes.into_iter().map(|stripe| stripe.hash())
+}
+
+fn sum_sizes<'a>(stripes: impl IntoIterator<Item = &'a Arc<Stripe>>) -> u64 {
+    stripes.into_iter().map(|stripe| u64::from(stripe.content.size)).sum()
+}
