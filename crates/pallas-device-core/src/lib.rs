@@ -37,6 +37,7 @@ mod upload;
 use pallas_codec::entry::{WriteId, WritePosition};
 use pallas_wire::client_message::SiteState;
 use pallas_wire::collection::ATTACHMENT_COLLECTION;
+use pallas_wire::compatibility::Release;
 use pallas_wire::holder_message::HolderRequest;
 use pallas_wire::identity::Peer;
 use pallas_wire::ids::{ConnectionId, StoreId};
@@ -139,6 +140,7 @@ impl Device {
         }
         let server = self.acceptor.certified_server();
         if server != previous_server {
+            self.client.server_release = self.acceptor.get_server_release().unwrap_or(Release::CURRENT);
             self.client.replace_session(storage, server.map(|server| server.epoch))?;
             self.reported_space = None;
         }

@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, VecDeque};
 
 use pallas_wire::backlog::TurnBuilder;
 use pallas_wire::client_message::{ClientRequest, MAX_INQUIRY_COUNT};
-use pallas_wire::write::{MAX_UNREQUESTED_WRITE_BYTES, Receipt, Write};
+use pallas_wire::envelope::Envelope;
+use pallas_wire::write::{MAX_UNREQUESTED_WRITE_BYTES, Receipt};
 
 use super::outbox::Outbox;
 use crate::storage::{Storage, StorageError};
@@ -127,13 +128,13 @@ impl Upload {
             return Ok(self.request_turn_if_useful(outbox, index + 1, size));
         }
         let Some(index) = outbox.pending_indexes().next() else { return Ok(None) };
-        let write = outbox.read_write(storage, index)?;
-        if write.is_bulk() {
+        let envelope = outbox.read_envelope(storage, index)?;
+        if envelope.write.is_bulk() {
             return Ok(None);
         }
-        self.early_offer = Some((index, write.size_bytes()));
+        self.early_offer = Some((index, envelope.write.size_bytes()));
         let (is_outbox_start, has_backlog) = (index == outbox.indexes().start, index + 1 < outbox.indexes().end);
-        Ok(Some(ClientRequest::Offer { writes: vec![write], is_outbox_start, has_backlog }))
+        Ok(Some(ClientRequest::Offer { envelopes: vec![envelope], is_outbox_start, has_backlog }))
     }
 
     /// Asks for a turn if the writes from `start_index`, at `write_size` each, exceed the credit.
@@ -155,24 +156,25 @@ impl Upload {
     fn create_offer(&mut self, storage: &dyn Storage, outbox: &Outbox) -> Result<Option<ClientRequest>, StorageError> {
         let is_outbox_start = self.next_index() == outbox.indexes().start;
         let byte_limit = (self.credit_bytes as usize).min(self.offered_bytes + MAX_OFFER_BYTES);
-        let mut writes = Vec::new();
+        let mut envelopes = Vec::new();
         while self.next_index() < outbox.indexes().end && (self.offered_bytes < byte_limit || self.offered_bytes == 0) {
-            let write = outbox.read_write(storage, self.next_index())?;
+            let envelope = outbox.read_envelope(storage, self.next_index())?;
+            let write = &envelope.write;
             if self.phase == Phase::Granted {
                 self.phase = Phase::Ready;
-                writes.push(self.record_offer(write));
+                envelopes.push(self.record_offer(envelope));
                 break;
-            } else if write.needs_credit_request() && writes.is_empty() {
+            } else if write.needs_credit_request() && envelopes.is_empty() {
                 self.phase = Phase::AwaitingGrant;
                 return Ok(Some(ClientRequest::RequestCredit { bytes: write.size_bytes() as u32 }));
             } else if self.offered_bytes > 0 && self.offered_bytes + write.size_bytes() > byte_limit {
                 break;
             }
-            writes.push(self.record_offer(write));
+            envelopes.push(self.record_offer(envelope));
         }
         let has_backlog = self.next_index() < outbox.indexes().end;
-        Ok(if !writes.is_empty() {
-            Some(ClientRequest::Offer { writes, is_outbox_start, has_backlog })
+        Ok(if !envelopes.is_empty() {
+            Some(ClientRequest::Offer { envelopes, is_outbox_start, has_backlog })
         } else if has_backlog {
             self.request_turn_if_useful(outbox, self.next_index(), self.offered_bytes / self.offered_sizes.len())
         } else {
@@ -189,20 +191,20 @@ impl Upload {
         let is_outbox_start = self.next_index() == outbox.indexes().start;
         let mut builder = TurnBuilder::new(max_bytes);
         while count_writes(outbox, self.next_index()) > 0 && !builder.is_full() {
-            builder.push_write(&self.record_offer(outbox.read_write(storage, self.next_index())?));
+            builder.push_write(&self.record_offer(outbox.read_envelope(storage, self.next_index())?));
         }
         let remaining_write_count = count_writes(outbox, self.next_index());
         self.turn = if remaining_write_count > 0 { TurnState::Requested } else { TurnState::Idle };
         // New writes follow a turn without waiting for its receipts.
         self.offered_sizes.iter_mut().for_each(|size| *size = 0);
         self.offered_bytes = 0;
-        Ok(ClientRequest::Turn { writes: builder.finish(), is_outbox_start, remaining_write_count })
+        Ok(ClientRequest::Turn { envelopes: builder.finish(), is_outbox_start, remaining_write_count })
     }
 
-    fn record_offer(&mut self, write: Write) -> Write {
-        self.offered_sizes.push_back(write.size_bytes());
-        self.offered_bytes += write.size_bytes();
-        write
+    fn record_offer(&mut self, envelope: Envelope) -> Envelope {
+        self.offered_sizes.push_back(envelope.write.size_bytes());
+        self.offered_bytes += envelope.write.size_bytes();
+        envelope
     }
 
     pub fn handle_grant(&mut self) {

@@ -9,6 +9,7 @@ use pallas_wire::genesis::Genesis;
 use pallas_wire::identity::{Access, Peer};
 use pallas_wire::ids::{BatchPosition, ConnectionId, Epoch};
 use pallas_wire::message::{DeviceMessage, ServerMessage};
+use pallas_wire::system_record::Enrolment;
 use pallas_wire::write::{AdmittedWrite, Receipt};
 
 use crate::archive::{ArchiveEffect, ArchiveEvent};
@@ -113,6 +114,7 @@ pub enum StoreEvent {
     TailRestored {
         last_writes: Vec<WriteId>,
         erasures: ErasureIndex,
+        enrolments: Vec<Enrolment>,
     },
     /// One receipt for each write of an `Apply`, in order.
     Applied(Vec<Receipt>),
@@ -149,7 +151,7 @@ pub(crate) enum LookupPurpose {
     /// A device asks which of its writes are saved.
     Inquiry(ConnectionId),
     /// A device has offered writes whose sequences the log has passed.
-    Duplicates { source: Source, writes: Vec<AdmittedWrite> },
+    Duplicates { source: Source, writes: Vec<crate::service::OfferedWrite> },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -6,8 +6,10 @@ use pallas_codec::block::Dictionary;
 use pallas_codec::entry::{WriteId, WritePosition};
 use pallas_model::erasure::ErasureIndex;
 use pallas_wire::client_message::{ReadAnswer, ReadRequest};
+use pallas_wire::collection::ENROLMENT_COLLECTION;
 use pallas_wire::identity::Access;
-use pallas_wire::query::QueryAnswer;
+use pallas_wire::query::{MAX_PAGE_ITEMS, Query, QueryAnswer, QueryResult, SortOrder};
+use pallas_wire::system_record::Enrolment;
 use pallas_wire::write::{AdmittedWrite, Receipt};
 
 use crate::bundle::encode_bundle;
@@ -52,7 +54,8 @@ pub fn run_store_effect<Log: SavedLog>(log: &mut Log, effect: StoreEffect) -> Re
         StoreEffect::RestoreTail { sealed, writes } => {
             log.discard_tail(sealed)?;
             log.apply_writes(WritePosition(sealed.0 + 1), &writes)?;
-            StoreEvent::TailRestored { last_writes: log.list_last_writes(), erasures: log.get_erasures() }
+            let (last_writes, erasures) = (log.list_last_writes(), log.get_erasures());
+            StoreEvent::TailRestored { last_writes, erasures, enrolments: list_enrolments(log)? }
         }
         StoreEffect::Apply { first_position, writes } => {
             StoreEvent::Applied(log.apply_writes(first_position, &writes)?)
@@ -69,6 +72,23 @@ pub fn run_store_effect<Log: SavedLog>(log: &mut Log, effect: StoreEffect) -> Re
             StoreEvent::Answered { connection, read_id: request.read_id, answer }
         }
     })
+}
+
+fn list_enrolments<Log: SavedLog>(log: &Log) -> Result<Vec<Enrolment>, Log::Error> {
+    let (mut enrolments, mut after) = (Vec::new(), None);
+    loop {
+        let (collection, prefix, order) = (ENROLMENT_COLLECTION.into(), String::new(), SortOrder::Ascending);
+        let query = Query::List { collection, prefix, after, limit: MAX_PAGE_ITEMS, order, as_of: None };
+        let request = ReadRequest { read_id: 0, query, producers: Vec::new(), allow_stale: true };
+        let Ok(QueryResult::Records(page)) = log.answer_read(&request, &Access::default())?.result else {
+            unreachable!("a list of the current records has a page as its result");
+        };
+        enrolments.extend(page.items.iter().filter_map(|record| Enrolment::parse(&record.id, &record.value)));
+        after = page.next;
+        if after.is_none() {
+            return Ok(enrolments);
+        }
+    }
 }
 
 /// A log in memory, which every read replays.

@@ -6,6 +6,7 @@ use pallas_codec::hash::Hash;
 use pallas_device_core::space::SpaceUsage;
 use pallas_device_core::storage::{Storage, StorageError, Table, Transaction};
 use pallas_device_store::{Damage, FileName, LogConfig, LogStorage, MemoryDisk, Side};
+use pallas_wire::envelope::Envelope;
 use pallas_wire::stripe::FragmentId;
 use rand::Rng;
 
@@ -134,10 +135,10 @@ impl SimulatedStorage {
         self.log.corrupt_row(table, key);
     }
 
-    /// Lists the readable writes of the outbox. Each row starts with a version byte and the write id.
+    /// Lists the readable writes of the outbox. Each row starts with a version byte and the envelope.
     pub fn list_outbox(&self) -> Vec<WriteId> {
         let values = self.list_rows(Table::Outbox).into_iter().filter_map(|key| self.get(Table::Outbox, &key).ok()?);
-        values.filter_map(|value| postcard::from_bytes(value.get(1..)?).ok()).collect()
+        values.filter_map(|value| Some(postcard::from_bytes::<Envelope>(value.get(1..)?).ok()?.write.id)).collect()
     }
 
     /// Returns whether the fragment's stamp and data are intact. No simulated fragment has a second chunk.

@@ -145,7 +145,12 @@ impl Display for Summary<'_, DeviceMessage> {
             DeviceBody::Holder(HolderResponse::Data { request_id, data: Some(data) }) => {
                 write!(formatter, "Data for request {request_id} ({} bytes)", data.len())
             }
-            DeviceBody::Client(request @ (ClientRequest::Offer { .. } | ClientRequest::Turn { .. })) => {
+            DeviceBody::Client(
+                request @ (ClientRequest::Offer { .. }
+                | ClientRequest::Turn { .. }
+                | ClientRequest::LegacyOffer { .. }
+                | ClientRequest::LegacyTurn { .. }),
+            ) => {
                 formatter.write_str("Offer")?;
                 request
                     .list_writes()

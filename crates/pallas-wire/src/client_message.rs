@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::airtime::ByteCost;
 use crate::backlog::CompressedWrites;
 use crate::bounded::deserialize_bounded;
+use crate::envelope::Envelope;
 use crate::erasure::{BranchPosition, InformedWrites, UntaggedPosition};
 use crate::ids::BranchId;
 use crate::query::{Query, QueryAnswer};
@@ -33,15 +34,10 @@ pub enum ClientRequest {
     RequestCredit {
         bytes: u32,
     },
-    /// Consecutive writes of the outbox. Each gets a [`Receipt`] once it is saved, duplicates included.
-    ///
-    /// An offer that overtook the one with its predecessor waits for it on the server. The device keeps the
-    /// [`Write::size_bytes`] of its unanswered writes within `credit_bytes`.
-    Offer {
+    /// [`Self::Offer`] as release 0.4 has it. The device has applied rule F7.
+    LegacyOffer {
         writes: Vec<Write>,
-        /// Whether the first write is the oldest of the outbox, so that the device cannot supply its predecessor.
         is_outbox_start: bool,
-        /// Whether the outbox has later writes, which did not fit into this offer.
         has_backlog: bool,
     },
     Read(ReadRequest),
@@ -59,14 +55,13 @@ pub enum ClientRequest {
     RequestTurn {
         write_count: u32,
     },
-    /// The one answer to [`ClientReply::TurnGranted`]. It is an offer that needs no credit, and has no bulk write.
-    Turn {
-        writes: CompressedWrites,
+    /// [`Self::Turn`] as release 0.4 has it.
+    LegacyTurn {
+        writes: CompressedWrites<Write>,
         is_outbox_start: bool,
-        /// Unless it is 0, this acts like [`Self::RequestTurn`].
         remaining_write_count: u32,
     },
-    /// Asks up to which position the log equals that of `branch` (rule F7).
+    /// Asks up to which position the log equals that of `branch`, before an offer without envelopes (rule F7).
     FindSharedPosition {
         branch: BranchId,
         /// The writes of the outbox whose newest known marker is one of `branch` (rule E7).
@@ -81,13 +76,35 @@ pub enum ClientRequest {
         write_id: WriteId,
         known: BranchPosition,
     },
+    /// Consecutive writes of the outbox. Each gets a [`Receipt`] once it is saved, duplicates included. From release 0.5.
+    ///
+    /// An offer that overtook the one with its predecessor waits for it on the server. The device keeps the
+    /// [`Write::size_bytes`] of its unanswered writes within `credit_bytes`.
+    Offer {
+        /// Whether the first write is the oldest of the outbox, so that the device cannot supply its predecessor.
+        is_outbox_start: bool,
+        /// Whether the outbox has later writes, which did not fit into this offer.
+        has_backlog: bool,
+        envelopes: Vec<Envelope>,
+    },
+    /// The one answer to [`ClientReply::TurnGranted`]. It is an offer that needs no credit, and has no bulk write. From
+    /// release 0.5.
+    Turn {
+        envelopes: CompressedWrites,
+        is_outbox_start: bool,
+        /// Unless it is 0, this acts like [`Self::RequestTurn`].
+        remaining_write_count: u32,
+    },
 }
 
 impl ClientRequest {
     pub fn priority(&self) -> Priority {
         match self {
-            Self::Offer { writes, .. } if writes.iter().any(Write::needs_credit_request) => Priority::Bulk,
-            Self::Turn { .. } => Priority::Granted,
+            Self::Offer { envelopes, .. } if envelopes.iter().any(|envelope| envelope.write.needs_credit_request()) => {
+                Priority::Bulk
+            }
+            Self::LegacyOffer { writes, .. } if writes.iter().any(Write::needs_credit_request) => Priority::Bulk,
+            Self::Turn { .. } | Self::LegacyTurn { .. } => Priority::Granted,
             _ => Priority::Write,
         }
     }
@@ -97,12 +114,21 @@ impl ClientRequest {
         self.priority() != Priority::Write
     }
 
+    /// Returns `None` unless this is an offer or a turn with envelopes.
+    pub fn list_envelopes(&self) -> Option<Vec<Envelope>> {
+        match self {
+            Self::Offer { envelopes, .. } => Some(envelopes.clone()),
+            Self::Turn { envelopes, .. } => envelopes.decode(),
+            _ => None,
+        }
+    }
+
     /// Returns the writes of an offer or a turn.
     pub fn list_writes(&self) -> Vec<Write> {
         match self {
-            Self::Offer { writes, .. } => writes.clone(),
-            Self::Turn { writes, .. } => writes.decode().unwrap_or_default(),
-            _ => Vec::new(),
+            Self::LegacyOffer { writes, .. } => writes.clone(),
+            Self::LegacyTurn { writes, .. } => writes.decode().unwrap_or_default(),
+            _ => self.list_envelopes().into_iter().flatten().map(|envelope| envelope.write).collect(),
         }
     }
 }
@@ -140,7 +166,7 @@ pub enum ClientReply {
     },
     /// The device is revoked, or its invitation is void. The server ignores its offers and refuses its reads.
     Revoked,
-    /// The offered write changes a record that was erased, and waits for [`ClientRequest::KnownErasures`] (rule E4).
+    /// The write of a legacy offer changes a record that was erased, and waits for [`ClientRequest::KnownErasures`] (rule E4).
     /// With [`NEXT_WRITE_PRODUCER`], an administrator's erasure waits instead.
     AskKnownErasures(WriteId),
     /// Lets the device send one [`ClientRequest::Turn`] of about `max_bytes` after compression.
@@ -158,7 +184,7 @@ pub enum ClientReply {
     SalvagePending,
     /// Two stores write under this store tag. Only a device of 0.4 has one (rule W1).
     StoreTagShared([u8; 3]),
-    /// An offered write with this store tag waits for [`ClientRequest::UntaggedProducers`] (rule W1).
+    /// A legacy offer with this store tag waits for [`ClientRequest::UntaggedProducers`] (rule W1).
     AskUntaggedProducers([u8; 3]),
 }
 

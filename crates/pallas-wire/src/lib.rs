@@ -25,6 +25,7 @@ pub mod register;
 pub mod simulation;
 pub mod status;
 pub mod stripe;
+pub mod system_record;
 pub mod time;
 pub mod transport;
 pub mod untagged_producers;

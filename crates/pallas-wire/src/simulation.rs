@@ -73,6 +73,8 @@ pub enum Mutation {
     SalvageReplacesNewerValue,
     /// F6: a device shows a record without the writes that it released in another branch.
     IgnoreMissingWrites,
+    /// F7: an envelope keeps the versions of its branch.
+    NoVersionLowering,
     /// F3: audits delete the fragments of older generations.
     NoStripeQuarantine,
     /// T5: the result of a merge replaces its inputs although it survives fewer losses.
@@ -119,6 +121,7 @@ pub enum RareState {
     SealWithoutWrites,
     ForcedRecovery,
     PredecessorWaived,
+    ForeignEnvelopeOffered,
     BatchSalvaged,
     BranchSalvaged,
     SalvageConflict,

@@ -21,6 +21,11 @@ pub struct UntaggedProducers {
 impl UntaggedProducers {
     pub const MAX_COUNT: usize = 256;
 
+    /// Returns whether the evaluator treats this list like a missing one.
+    pub fn is_empty(&self) -> bool {
+        self.earlier_tags.is_empty() && !self.is_complete
+    }
+
     pub fn create_key(store_tag: [u8; 3], device: &str) -> RecordKey {
         RecordKey { collection: ORIGIN_COLLECTION.into(), id: format!("producers/{}/{device}", hex::encode(store_tag)) }
     }

@@ -5,10 +5,12 @@
 
 use std::collections::BTreeSet;
 
-use pallas_codec::entry::{LogEntry, Operation, RecordKey, WriteId};
+use pallas_codec::entry::{LogEntry, Operation, RecordKey, WriteId, WritePosition};
 use pallas_wire::attachment::{AttachmentKey, create_descriptor_prefix};
 use pallas_wire::collection::{ATTACHMENT_COLLECTION, is_reserved_collection};
+use pallas_wire::envelope::MAX_SEEN_ATTACHMENTS;
 use pallas_wire::query::Query;
+use pallas_wire::write::Change;
 
 use super::Client;
 use super::observation::{Observation, parse_record_key};
@@ -185,6 +187,25 @@ impl Client {
     pub(super) fn has_saved_value(&mut self, storage: &mut dyn Storage, key: &RecordKey) -> Result<bool, StorageError> {
         let record = self.load_overlaid_entry(storage, key)?;
         Ok(record.state.value().is_some() && !record.overlay.is_replaced)
+    }
+
+    /// Returns the versions that the app has read of the attachments of the records that `changes` delete. The deletion
+    /// is listed as a conflict if it hides any other that is not the device's own.
+    pub(super) fn list_seen_attachments(
+        &mut self,
+        storage: &mut dyn Storage,
+        changes: &[Change],
+    ) -> Result<BTreeSet<WritePosition>, StorageError> {
+        let mut versions = BTreeSet::new();
+        for change in changes {
+            if change.operation != Operation::Delete || is_reserved_collection(&change.key.collection) {
+                continue;
+            }
+            for key in self.list_cached_attachments(storage, &change.key)? {
+                versions.insert(self.cache.load_entry(storage, &key)?.marks.version);
+            }
+        }
+        Ok(versions.into_iter().filter(|version| version.0 > 0).take(MAX_SEEN_ATTACHMENTS).collect())
     }
 
     /// Makes each cached descriptor of the deleted `record` missing, unless it is newer.

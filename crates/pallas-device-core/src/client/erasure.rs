@@ -45,7 +45,7 @@ impl Client {
             return Ok(());
         }
         let marker = BranchPosition { branch: self.outbox.get_branch(), position: notice.erased_position };
-        self.known_erasures.record_announcement(storage, self.outbox.indexes(), marker)
+        self.outbox.record_marker(storage, marker)
     }
 
     /// Returns whether an answer from `position` may have values that the cache has already dropped as erased.

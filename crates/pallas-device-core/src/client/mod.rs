@@ -6,7 +6,7 @@ mod deletions;
 mod erasure;
 mod gaps;
 mod hidden_attachments;
-mod known_erasures;
+mod legacy_server;
 mod missing_writes;
 mod observation;
 mod output;
@@ -25,6 +25,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use pallas_codec::entry::WritePosition;
 use pallas_wire::client_message::{ClientReply, ClientRequest, NEXT_WRITE_PRODUCER, SiteState};
+use pallas_wire::compatibility::Release;
 use pallas_wire::identity::{Peer, RevocationList};
 use pallas_wire::ids::{Epoch, get_branch_tag};
 use pallas_wire::message::measure_client_bytes;
@@ -35,7 +36,7 @@ use rand::Rng;
 use self::access::ReadAccess;
 use self::app_reads::AppRead;
 use self::erasure::ErasurePoll;
-use self::known_erasures::KnownErasures;
+use self::legacy_server::LegacyServer;
 use self::missing_writes::MissingWrites;
 pub(crate) use self::observation::Observation;
 use self::overlay::Overlay;
@@ -72,7 +73,10 @@ pub struct Client {
     /// The first index of the outbox when the last write was refused for lack of space.
     full_outbox_start: Option<u64>,
     is_last_write_too_large: bool,
-    known_erasures: KnownErasures,
+    /// The release of the next session's server.
+    pub server_release: Release,
+    /// Set if the current session's server is of release 0.4.
+    legacy_server: Option<LegacyServer>,
     erasure_poll: ErasurePoll,
     pub watched_position: WritePosition,
     pub events: VecDeque<Event>,
@@ -84,11 +88,14 @@ impl Client {
     pub fn load(identity: Peer, storage: &mut dyn Storage, rng: &mut impl Rng) -> Result<Self, StorageError> {
         let mut outbox = Outbox::load(storage, rng)?;
         let mut cache = Cache::load(storage, outbox.is_new, rng)?;
-        outbox.load_legacy_versions(storage, |storage, key| Ok(cache.load_entry(storage, key)?.marks.version))?;
+        outbox.load_contexts(storage, rng, cache.erased_position, |storage, key| {
+            Ok(cache.load_entry(storage, key)?.marks.version)
+        })?;
         Ok(Self {
             access: ReadAccess::load(storage, &mut cache, &identity)?,
             identity,
-            known_erasures: KnownErasures::load(storage, &outbox, cache.erased_position)?,
+            server_release: Release::CURRENT,
+            legacy_server: None,
             cache,
             idempotency_keys: IdempotencyKeys::load(storage)?,
             offered_end_index: outbox.indexes().end,
@@ -150,7 +157,7 @@ impl Client {
         if let Some(session) = self.session.take() {
             self.offered_end_index = self.offered_end_index.max(session.upload.get_offered_end_index());
         }
-        self.outbox.origins.end_session();
+        self.legacy_server = (self.server_release < Release::V0_5).then(LegacyServer::default);
         self.outbox.clear_split_batches();
         self.abandon_reads(storage)?;
         self.subscriptions.end_session();
@@ -184,11 +191,12 @@ impl Client {
                 return self.record_erased_position(storage, notice);
             }
             ClientReply::AskKnownErasures(write_id) => {
-                let index = match write_id.producer {
-                    NEXT_WRITE_PRODUCER => Some(self.outbox.indexes().end),
-                    _ => self.outbox.producers.find_index(write_id),
+                let known = match self.outbox.producers.find_index(write_id) {
+                    Some(index) if self.outbox.indexes().contains(&index) => {
+                        self.outbox.read_envelope(storage, index)?.context.known_marker
+                    }
+                    _ => self.outbox.create_context().known_marker.filter(|_| write_id.producer == NEXT_WRITE_PRODUCER),
                 };
-                let known = index.and_then(|index| self.known_erasures.find_marker(index));
                 session.requests.push(match known {
                     Some(known) if get_branch_tag(known.branch) != 0 => {
                         ClientRequest::TaggedKnownErasures { write_id, known }
@@ -197,8 +205,9 @@ impl Client {
                 });
             }
             ClientReply::SharedPosition(shared) => {
-                self.outbox.origins.record_shared_position(shared);
-                self.outbox.clear_split_batches();
+                if let Some(server) = &mut self.legacy_server {
+                    server.record_shared_position(shared);
+                }
             }
             ClientReply::SalvagePending => self.missing_writes.record_pending_salvage(),
             ClientReply::StoreTagShared(store_tag) => self.outbox.replace_store_tag(storage, store_tag)?,
@@ -288,11 +297,7 @@ impl Client {
         let Some(session) = &mut self.session else { return Ok(Vec::new()) };
         let is_upload_due = session.gate.get_next_exchange_time() <= now || session.upload.has_grant();
         if session.is_serving() {
-            let knows_versions = self.known_erasures.request_shared_positions(&mut self.outbox, &mut session.requests);
-            while knows_versions
-                && is_upload_due
-                && let Some(request) = session.upload.poll_request(storage, &self.outbox)?
-            {
+            while is_upload_due && let Some(request) = session.upload.poll_request(storage, &self.outbox)? {
                 session.requests.push(request);
             }
             if is_watching {
@@ -301,9 +306,12 @@ impl Client {
         }
         self.reads.queue.update_requests(&mut session.requests);
         let has_unoffered_writes = session.upload.next_index() < self.outbox.indexes().end;
-        let (requests, deadline) = session.take_due_requests(now, !is_upload_due && has_unoffered_writes);
+        let (mut requests, deadline) = session.take_due_requests(now, !is_upload_due && has_unoffered_writes);
         self.reads.queue.record_transmission(now, &requests);
         self.next_deadline = self.next_deadline.into_iter().chain(deadline).min();
+        if let Some(server) = &mut self.legacy_server {
+            requests = server.convert_requests(requests, self.outbox.get_branch());
+        }
         Ok(requests)
     }
 

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use pallas_codec::entry::{RecordKey, WriteId, WritePosition};
 use pallas_model::record::validate_change;
 use pallas_wire::attachment::is_progress_key;
+use pallas_wire::envelope::WriteContext;
 use pallas_wire::query::{MAX_PAGE_BYTES, MAX_PAGE_ITEMS, Page};
 use pallas_wire::simulation::Mutation;
 use pallas_wire::write::{Change, MAX_BATCH_CHANGES, MAX_WRITE_BYTES, Receipt, Write};
@@ -49,11 +50,13 @@ impl Client {
             return Ok(write_id);
         }
         self.fill_read_versions(storage, &mut changes)?;
+        let seen_attachments = self.list_seen_attachments(storage, &changes)?;
+        let context = WriteContext { seen_attachments, ..self.outbox.create_context() };
         let write = self.outbox.create_write(time_ms, changes);
         self.check_large_write(&write)?;
         self.trim_history(storage)?;
         let is_stored = self.leaves_record_reserve(storage, &write)
-            && self.outbox.append_write(storage, &write, |storage| {
+            && self.outbox.append_write(storage, &write, context, |storage| {
                 digests.map_or(Ok(true), |digests| self.idempotency_keys.record_write(storage, digests, write.id))
             })?;
         self.is_last_write_too_large = !is_stored

@@ -3,9 +3,9 @@
 //! Every write of a store has an *outbox index*, which counts across producers. Only small indexes stay in memory, so
 //! a long backlog costs storage but little memory.
 
+mod context;
 mod key_index;
-mod legacy_versions;
-mod origins;
+mod legacy;
 mod producers;
 mod recovery;
 mod released;
@@ -15,21 +15,22 @@ use std::cell::RefCell;
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
-use pallas_codec::entry::{Outcome, ProducerId, WriteId, WritePosition};
+use pallas_codec::entry::{Operation, Outcome, ProducerId, WriteId, WritePosition};
 use pallas_codec::versioned::{Format, migrate};
-use pallas_wire::ids::{BranchId, Epoch};
+use pallas_wire::collection::{CHUNK_COLLECTION, RESOLVED_CONFLICT_COLLECTION};
+use pallas_wire::envelope::{Envelope, WriteContext};
+use pallas_wire::ids::Epoch;
 use pallas_wire::write::{Change, Receipt, Write};
 use serde::{Deserialize, Serialize};
 
+use self::context::ContextRow;
 use self::key_index::KeyIndex;
-use self::legacy_versions::LegacyVersions;
-pub(super) use self::legacy_versions::lacks_read_version;
-use self::origins::Origins;
+use self::legacy::LegacyWrites;
 use self::producers::Producers;
 use self::released::KeyDigests;
 pub(super) use self::released::{KeyFilter, ReleasedWrite};
 use self::split_batches::SplitBatches;
-use super::rows::{load_row, load_row_with, store_row, try_store_row};
+use super::rows::{load_row_with, store_row};
 use crate::storage::{OUTBOX_HEAD_KEY as HEAD_KEY, Storage, StorageError, Table};
 
 /// The number of released writes whose receipts the device can still report offline.
@@ -61,6 +62,35 @@ impl From<(u16, Receipt)> for ReceiptRow {
     }
 }
 
+const ENTRY_FORMAT: Format = Format::new("an outbox entry of the device store", 2);
+
+#[derive(Deserialize)]
+#[serde(from = "Envelope")]
+enum EntryRow {
+    Envelope(Envelope),
+    /// Version 1, of the releases before 0.5.
+    Legacy(Write),
+}
+
+impl From<Envelope> for EntryRow {
+    fn from(envelope: Envelope) -> Self {
+        Self::Envelope(envelope)
+    }
+}
+
+impl From<Write> for EntryRow {
+    fn from(write: Write) -> Self {
+        Self::Legacy(write)
+    }
+}
+
+impl EntryRow {
+    fn get_write(&self) -> &Write {
+        let (Self::Envelope(Envelope { write, .. }) | Self::Legacy(write)) = self;
+        write
+    }
+}
+
 #[derive(Debug, Default)]
 pub(super) struct Outbox {
     head: Head,
@@ -68,8 +98,10 @@ pub(super) struct Outbox {
     producer: ProducerId,
     pub producers: Producers,
     pub keys: KeyIndex,
-    pub origins: Origins,
-    legacy_versions: LegacyVersions,
+    context: ContextRow,
+    /// An epoch with the tag of the current branch. `head` has only the generation.
+    branch_epoch: Epoch,
+    legacy: LegacyWrites,
     split_batches: RefCell<SplitBatches>,
     /// The results of the saved writes, which are a prefix of the outbox.
     saved_results: VecDeque<(WritePosition, Outcome)>,
@@ -128,15 +160,20 @@ impl Outbox {
         Write { id: WriteId { producer: self.producer, sequence }, previous_producer_write, time_ms, changes }
     }
 
-    /// Appends `write` if both it and the rows of `store_related_rows` fit, and returns whether they did.
+    /// Appends `write` with its `context` if both it and the rows of `store_related_rows` fit, and returns whether they did.
     pub fn append_write(
         &mut self,
         storage: &mut dyn Storage,
         write: &Write,
+        context: WriteContext,
         store_related_rows: impl FnOnce(&mut dyn Storage) -> Result<bool, StorageError>,
     ) -> Result<bool, StorageError> {
         let index = self.head.end_index;
-        if !(try_store_row(storage, Table::Outbox, &index.to_be_bytes(), write)? && store_related_rows(storage)?) {
+        let untagged_producers =
+            (write.id.sequence == 1).then(|| self.producers.find_untagged(self.producer)).flatten();
+        let envelope =
+            Envelope { outbox_id: Some(self.context.outbox_id), context, untagged_producers, write: write.clone() };
+        if !(try_store_envelope(storage, index, &envelope)? && store_related_rows(storage)?) {
             return storage.delete(Table::Outbox, &index.to_be_bytes()).map(|()| false);
         }
         if write.id.sequence == 1 {
@@ -147,16 +184,23 @@ impl Outbox {
         self.store_head(storage).map(|()| true)
     }
 
-    /// Returns the write at `index`, or a placeholder under the same id if it is unreadable (rule W3).
+    /// Returns the envelope at `index`, or a placeholder under the same write id if it is unreadable (rule W3).
+    pub fn read_envelope(&self, storage: &dyn Storage, index: u64) -> Result<Envelope, StorageError> {
+        Ok(match load_entry(storage, index)? {
+            Some(EntryRow::Envelope(envelope)) => envelope,
+            Some(EntryRow::Legacy(write)) => self.convert_legacy_write(index, write),
+            None => {
+                let id = self.get_write_id(index);
+                let previous_id = index.checked_sub(1).and_then(|previous| self.producers.find_write_id(previous));
+                let previous_producer_write = previous_id.filter(|_| id.sequence == 1);
+                let write = Write { id, previous_producer_write, time_ms: 0, changes: Vec::new() };
+                Envelope { outbox_id: Some(self.context.outbox_id), ..Envelope::new(self.create_context(), write) }
+            }
+        })
+    }
+
     pub fn read_write(&self, storage: &dyn Storage, index: u64) -> Result<Write, StorageError> {
-        let mut write = load_write(storage, index)?;
-        write.iter_mut().for_each(|write| self.legacy_versions.fill_versions(index, write));
-        write.iter_mut().for_each(|write| self.origins.convert_versions(index, write));
-        Ok(write.unwrap_or_else(|| {
-            let id = self.get_write_id(index);
-            let previous_id = index.checked_sub(1).and_then(|previous| self.producers.find_write_id(previous));
-            Write { id, previous_producer_write: previous_id.filter(|_| id.sequence == 1), time_ms: 0, changes: vec![] }
-        }))
+        Ok(self.read_envelope(storage, index)?.write)
     }
 
     pub fn get_write_id(&self, index: u64) -> WriteId {
@@ -197,19 +241,12 @@ impl Outbox {
         store_receipt_row(storage, index, &ReceiptRow { generation: self.head.generation, receipt, key_digests: None })
     }
 
-    /// Returns the branch of the newest server.
-    pub fn get_branch(&self) -> BranchId {
-        self.origins.get_branch(self.head.generation)
-    }
-
     /// Adopts the generation and the branch of a server's `epoch`, and returns whether the generation changed.
     pub fn set_generation(&mut self, storage: &mut dyn Storage, epoch: Epoch) -> Result<bool, StorageError> {
-        let previous_branch = self.get_branch();
-        self.origins.record_epoch(storage, epoch)?;
+        self.record_epoch(storage, epoch)?;
         if self.head.generation == epoch.generation {
             return Ok(false);
         }
-        self.origins.leave_branch(storage, previous_branch, self.indexes())?;
         self.head.generation = epoch.generation;
         self.saved_results.clear();
         self.store_head(storage).map(|()| true)
@@ -236,7 +273,6 @@ impl Outbox {
 
     fn index_write(&mut self, index: u64, write: &Write) {
         self.producers.insert(index, write.id);
-        self.legacy_versions.index_write(index, write);
         self.bulk_sizes.extend(write.is_bulk().then(|| (index, write.size_bytes() as u64)));
         write.changes.iter().for_each(|change| self.keys.insert(change, index));
     }
@@ -246,12 +282,32 @@ impl Outbox {
     }
 }
 
-fn load_write(storage: &dyn Storage, index: u64) -> Result<Option<Write>, StorageError> {
-    let write = load_row::<Write>(storage, Table::Outbox, &index.to_be_bytes())?;
-    Ok(write.filter(|write| {
+/// Returns whether the outcome of `change` depends on a read version that it does not have.
+pub(super) fn lacks_read_version(change: &Change) -> bool {
+    change.if_version.or(change.read_version).is_none()
+        && change.operation != Operation::Increment
+        && !matches!(&*change.key.collection, CHUNK_COLLECTION | RESOLVED_CONFLICT_COLLECTION)
+}
+
+fn load_entry(storage: &dyn Storage, index: u64) -> Result<Option<EntryRow>, StorageError> {
+    let decode = |encoded: &[u8]| ENTRY_FORMAT.decode_migrating(encoded, &[migrate::<Write, EntryRow>]);
+    Ok(load_row_with(storage, Table::Outbox, &index.to_be_bytes(), decode)?.filter(|row| {
+        let write = row.get_write();
         is_possible_id(index, write.id)
             && write.predecessor().is_none_or(|id| index > 0 && is_possible_id(index - 1, id))
     }))
+}
+
+fn load_write(storage: &dyn Storage, index: u64) -> Result<Option<Write>, StorageError> {
+    Ok(load_entry(storage, index)?.map(|(EntryRow::Envelope(Envelope { write, .. }) | EntryRow::Legacy(write))| write))
+}
+
+/// Returns false instead of [`StorageError::Full`].
+fn try_store_envelope(storage: &mut dyn Storage, index: u64, envelope: &Envelope) -> Result<bool, StorageError> {
+    match storage.put(Table::Outbox, &index.to_be_bytes(), &ENTRY_FORMAT.encode(envelope)) {
+        Err(StorageError::Full) => Ok(false),
+        result => result.map(|()| true),
+    }
 }
 
 /// The server can supply a receipt again, so one that does not fit is dropped.

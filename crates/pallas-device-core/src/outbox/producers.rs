@@ -55,6 +55,11 @@ impl Producers {
         Some(first_index + id.sequence.min(last.sequence))
     }
 
+    /// Returns the untagged producers of the store of `producer`, unless the evaluator needs no list of them.
+    pub fn find_untagged(&self, producer: ProducerId) -> Option<UntaggedProducers> {
+        Some(self.list_untagged(producer.get_store_tag())).filter(|list| producer.has_store_tag() && !list.is_empty())
+    }
+
     pub fn list_untagged(&self, store_tag: [u8; 3]) -> UntaggedProducers {
         let mut runs = self.0.iter().rev().skip_while(|(_, last)| !last.producer.precedes_store_tag(store_tag));
         let (mut start_index, mut earlier_tags) = (runs.next().map(|(&first_index, _)| first_index), Vec::new());

@@ -1,11 +1,16 @@
 //! Loads an outbox of which any row may be damaged (rule W3).
 
-use pallas_codec::entry::{ProducerId, WriteId};
+use pallas_codec::entry::{ProducerId, RecordKey, WriteId, WritePosition};
 use pallas_codec::hash::Hash;
+use pallas_wire::envelope::OutboxId;
+use pallas_wire::erasure::BranchPosition;
 use pallas_wire::simulation::RareState;
 use rand::Rng;
 
-use super::{HEAD_KEY, Head, Origins, Outbox, RETAINED_RECEIPT_COUNT, is_possible_id, load_receipt_row, load_write};
+use super::{
+    ContextRow, EntryRow, HEAD_KEY, Head, Outbox, RETAINED_RECEIPT_COUNT, is_possible_id, load_entry, load_receipt_row,
+    load_write,
+};
 use crate::rows::{load_row, store_row};
 use crate::storage::{Storage, StorageError, Table};
 
@@ -30,7 +35,7 @@ impl Outbox {
         }
         let mut outbox =
             Self { head, producer: ProducerId(rng.random()), is_new: stored_head.is_none(), ..Self::default() };
-        outbox.origins = Origins::load(storage)?;
+        outbox.load_branch_epoch(storage)?;
         outbox.index_entries(storage, rng)?;
         outbox.load_released_ids(storage)?;
         outbox.load_receipts(storage)?;
@@ -43,6 +48,22 @@ impl Outbox {
             outbox.store_head(storage)?;
         }
         Ok(outbox)
+    }
+
+    /// Completes [`Self::load`] with what the cache knows: it has applied the markers up to `applied_position`, and
+    /// `find_mark` returns the version of a record that the app has read.
+    pub fn load_contexts(
+        &mut self,
+        storage: &mut dyn Storage,
+        rng: &mut impl Rng,
+        applied_position: WritePosition,
+        find_mark: impl FnMut(&mut dyn Storage, &RecordKey) -> Result<WritePosition, StorageError>,
+    ) -> Result<(), StorageError> {
+        self.load_legacy_rows(storage, applied_position, find_mark)?;
+        let applied_marker = BranchPosition { branch: self.get_branch(), position: applied_position };
+        let known_marker = self.legacy.find_newest_marker().unwrap_or(applied_marker);
+        self.load_context(storage, ContextRow { outbox_id: OutboxId(rng.random()), known_marker })?;
+        self.delete_unused_legacy_rows(storage)
     }
 
     /// A copy of a data directory is another author, so it takes a new tag from the random `producer`.
@@ -70,9 +91,12 @@ impl Outbox {
     fn index_entries(&mut self, storage: &dyn Storage, rng: &mut impl Rng) -> Result<(), StorageError> {
         let mut expected_id = self.head.last_write_id;
         for index in self.indexes().rev() {
-            if let Some(write) = load_write(storage, index)? {
-                self.index_write(index, &write);
-                expected_id = write.predecessor();
+            if let Some(row) = load_entry(storage, index)? {
+                self.index_write(index, row.get_write());
+                if let EntryRow::Legacy(write) = &row {
+                    self.legacy.index_write(index, write);
+                }
+                expected_id = row.get_write().predecessor();
                 continue;
             }
             RareState::UnreadableOutboxEntry.record();

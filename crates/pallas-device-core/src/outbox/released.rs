@@ -6,8 +6,7 @@ use pallas_codec::hash::Hash;
 use pallas_wire::write::{Change, Write};
 use serde::{Deserialize, Serialize};
 
-use super::{Outbox, load_receipt_row};
-use crate::rows::try_store_row;
+use super::{Outbox, load_receipt_row, try_store_envelope};
 use crate::storage::{Storage, StorageError, Table};
 
 /// A write with more changes counts as a change to every record of its collections.
@@ -67,15 +66,13 @@ impl Outbox {
         index: u64,
         change: &Change,
     ) -> Result<(), StorageError> {
-        let mut write = self.read_write(storage, index)?;
-        let replaced = std::mem::replace(&mut write.changes, vec![change.clone()]);
-        if replaced.iter().any(|other| other.key == change.key)
-            && try_store_row(storage, Table::Outbox, &index.to_be_bytes(), &write)?
-        {
+        let mut envelope = self.read_envelope(storage, index)?;
+        let replaced = std::mem::replace(&mut envelope.write.changes, vec![change.clone()]);
+        if replaced.iter().any(|other| other.key == change.key) && try_store_envelope(storage, index, &envelope)? {
             replaced.iter().for_each(|change| self.keys.remove(change, index));
             self.bulk_sizes.remove(&index);
             self.clear_split_batches();
-            self.index_write(index, &write);
+            self.index_write(index, &envelope.write);
         }
         Ok(())
     }

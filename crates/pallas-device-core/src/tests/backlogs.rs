@@ -44,8 +44,8 @@ fn a_backlog_follows_its_first_write_in_turns_of_the_granted_size() {
             fixture.deliver_reply(reply);
         }
         let turn = fixture.take_requests().pop().unwrap();
-        let ClientRequest::Turn { writes, .. } = &turn else { panic!("unexpected request {turn:?}") };
-        assert!(writes.0.len().abs_diff(TURN_BYTES as usize) < 600);
+        let ClientRequest::Turn { envelopes, .. } = &turn else { panic!("unexpected request {turn:?}") };
+        assert!(envelopes.0.len().abs_diff(TURN_BYTES as usize) < 600);
         let reply = fixture.server.create_reply(turn).unwrap();
         fixture.deliver_reply(reply);
         fixture.exchange_messages();

@@ -2,10 +2,12 @@
 
 use std::time::Duration;
 
+use itertools::Itertools;
 use pallas_codec::entry::Operation::{Patch, Put};
 use pallas_codec::entry::{Outcome, RecordKey, WritePosition};
-use pallas_wire::client_message::{ClientRequest, ReadRefusal, SiteSpace};
+use pallas_wire::client_message::{ClientReply, ClientRequest, ReadRefusal, SiteSpace};
 use pallas_wire::collection::RESOLVED_CONFLICT_COLLECTION;
+use pallas_wire::compatibility::Release;
 use pallas_wire::ids::Epoch;
 use pallas_wire::query::Query;
 use pallas_wire::write::{Change, Write};
@@ -24,6 +26,7 @@ fn run_for_seconds(fixture: &mut Fixture, seconds: u64) {
 }
 
 fn connect_to_new_branch(fixture: &mut Fixture) {
+    fixture.server.branch = 1;
     fixture.restart();
     fixture.client.replace_session(&mut fixture.storage, Some(Epoch { generation: 1, number: 1 })).unwrap();
     fixture.send_notice();
@@ -86,7 +89,14 @@ fn writes_that_never_return_block_their_records_for_an_hour_across_restarts() {
 
 #[test]
 fn version_from_another_branch_hides_no_write_of_the_current_one() {
-    let mut fixture = Fixture::create_online();
+    for release in [Release::V0_4, Release::V0_5] {
+        check_versions_from_another_branch(release, false);
+        check_versions_from_another_branch(release, true);
+    }
+}
+
+fn check_versions_from_another_branch(server_release: Release, is_upgraded: bool) {
+    let mut fixture = Fixture::create_online_with(server_release);
     let save_records = |server: &mut Server, ids: [&str; 4], ward| {
         ids.into_iter().for_each(|id| server.save_change(create_change(id, Put, json!({"ward": ward}))));
     };
@@ -99,6 +109,10 @@ fn version_from_another_branch_hides_no_write_of_the_current_one() {
 
     fixture.server = Server::default();
     fixture.server.shared_position = WritePosition(1);
+    if is_upgraded {
+        fixture.downgrade_outbox(|_| {});
+        fixture.restart();
+    }
     save_records(&mut fixture.server, ["shared", "edited", "other", "guarded"], 2);
     fixture.client.replace_session(&mut fixture.storage, Some(Epoch { generation: 1, number: 1 })).unwrap();
     connect_to_new_branch(&mut fixture);
@@ -108,8 +122,8 @@ fn version_from_another_branch_hides_no_write_of_the_current_one() {
 }
 
 #[test]
-fn a_device_reports_the_markers_that_the_writes_of_another_branch_knew_of() {
-    let mut fixture = Fixture::create_online();
+fn a_device_tells_a_server_of_0_4_the_markers_that_the_writes_of_another_branch_knew_of() {
+    let mut fixture = Fixture::create_online_with(Release::V0_4);
     fixture.submit_write("uninformed", Put, json!({}));
     for (position, ids) in [(5, &["first", "second"][..]), (9, &["third"])] {
         fixture.notice.erased_position = WritePosition(position);
@@ -127,8 +141,35 @@ fn a_device_reports_the_markers_that_the_writes_of_another_branch_knew_of() {
 }
 
 #[test]
-fn resolution_from_another_branch_closes_only_a_shared_conflict() {
+fn an_envelope_keeps_its_branch_and_its_marker() {
     let mut fixture = Fixture::create_online();
+    for position in [0, 5] {
+        fixture.notice.erased_position = WritePosition(position);
+        fixture.send_notice();
+        fixture.submit_write("1", Put, json!({}));
+    }
+    let expected = fixture.take_requests()[0].list_envelopes().unwrap();
+    let markers = expected.iter().map(|envelope| envelope.context.known_marker.unwrap().position.0);
+    assert_eq!(Vec::from_iter(markers), [0, 5]);
+
+    fixture.restart();
+    fixture.client.replace_session(&mut fixture.storage, Some(Epoch { generation: 1, number: 1 })).unwrap();
+    fixture.notice.erased_position = WritePosition(9);
+    fixture.send_notice();
+    let mut requests = fixture.take_requests();
+    fixture.deliver_reply(ClientReply::Logged { receipts: Vec::new() });
+    requests.extend(fixture.take_requests());
+
+    assert_eq!(requests.iter().filter_map(ClientRequest::list_envelopes).concat(), expected);
+}
+
+#[test]
+fn resolution_from_another_branch_closes_only_a_shared_conflict() {
+    [Release::V0_4, Release::V0_5].into_iter().for_each(check_resolutions_from_another_branch);
+}
+
+fn check_resolutions_from_another_branch(server_release: Release) {
+    let mut fixture = Fixture::create_online_with(server_release);
     for position in ["1", "2"] {
         let key = RecordKey { collection: RESOLVED_CONFLICT_COLLECTION.into(), id: position.into() };
         fixture.submit_changes(vec![Change::new(key, Put, "{}")]).unwrap();
@@ -186,9 +227,13 @@ fn a_confirmed_read_waits_for_a_saved_write_that_the_outbox_must_offer_again() {
         let list = Query::List { collection, prefix, after, limit: 10, order, as_of };
         let [saved, pending] = ["saved", "pending"].map(|id| Query::Get { key: create_key(id) });
 
-        // The server answers these before the device has its receipts, and so before any offer.
+        // The server answers these before it admits any offer.
         let read_ids = [saved.clone(), list, pending].map(|query| fixture.start_read(query, Consistency::Confirmed));
-        fixture.run_round_trip();
+        let mut requests = fixture.take_requests();
+        requests.sort_by_key(|request| !matches!(request, ClientRequest::Read(_)));
+        for request in requests {
+            fixture.server.create_reply(request).into_iter().for_each(|reply| fixture.deliver_reply(reply));
+        }
 
         let results = read_ids.map(|read_id| fixture.find_result(read_id).unwrap().map(convert_to_json));
         assert_eq!(results, [RESTORING, RESTORING, Ok(Value::Null)]);
@@ -216,8 +261,6 @@ fn create_device_with_gap() -> Fixture {
     fixture.client.replace_session(&mut fixture.storage, Some(Epoch { generation: 1, number: 1 })).unwrap();
     fixture.notice.space = Some(SiteSpace { is_full: true, ..SiteSpace::default() });
     fixture.send_notice();
-    // The device inquires about its writes once it knows the shared position.
-    fixture.run_round_trip();
     fixture
 }
 

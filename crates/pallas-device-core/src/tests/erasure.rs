@@ -144,7 +144,7 @@ fn a_device_that_has_lost_its_record_of_known_erasures_reports_the_applied_ones(
     erase_record(&mut fixture, "1");
     announce_erasures(&mut fixture);
     fixture.exchange_messages();
-    fixture.storage.delete(Table::ClientState, b"known erasures").unwrap();
+    fixture.storage.delete(Table::ClientState, b"write context").unwrap();
     fixture.restart();
     let write_id = fixture.submit_write("2", Put, json!({}));
     fixture.connect();
@@ -159,6 +159,7 @@ fn a_device_that_has_lost_its_record_of_known_erasures_reports_the_applied_ones(
 fn known_erasures_of_release_0_3_are_migrated_and_later_ones_have_a_branch_tag() {
     let mut fixture = Fixture::create_offline();
     let old_write = fixture.submit_write("1", Put, json!({}));
+    fixture.downgrade_outbox(|_| {});
     // Version 1, one entry, outbox index 0, branch 200 and position 5.
     fixture.storage.put(Table::ClientState, b"known erasures", &[1, 1, 0, 200, 5]).unwrap();
     let epoch = pallas_wire::ids::Epoch { generation: 200, number: 7 << 16 };

@@ -6,10 +6,11 @@ use pallas_codec::signing::SigningKey;
 use pallas_model::execution::answer_from_log;
 use pallas_model::record::{Evaluator, append_writes};
 use pallas_wire::client_message::{ClientReply, ClientRequest, ReadAnswer, ReadRequest, SiteNotice, SiteState};
-use pallas_wire::compatibility::FormatLevel;
+use pallas_wire::compatibility::{FormatLevel, Release};
+use pallas_wire::envelope::Envelope;
 use pallas_wire::erasure::{BranchPosition, InformedWrites};
 use pallas_wire::identity::{Peer, Role};
-use pallas_wire::ids::Epoch;
+use pallas_wire::ids::{BranchId, Epoch};
 use pallas_wire::query::Query;
 use pallas_wire::time::Instant;
 use pallas_wire::write::{AdmittedWrite, Change, Receipt, Write};
@@ -19,6 +20,8 @@ use serde_json::Value;
 
 use crate::client::Client;
 use crate::memory_storage::MemoryStorage;
+use crate::rows::store_row;
+use crate::storage::{Storage, Table};
 use crate::{ClientError, Consistency, Event, Read, ReadId, ReadOutput, ReadValue, WriteRequest};
 
 pub const COLLECTION: &str = "patients";
@@ -49,6 +52,8 @@ pub fn convert_to_json(output: ReadOutput) -> Value {
 #[derive(Default)]
 pub struct Server {
     pub log: Vec<LogEntry>,
+    pub branch: BranchId,
+    /// The position up to which the log equals that of any other branch.
     pub shared_position: WritePosition,
     /// Unless this is set, each write must have the same outcome by the rules below format level 4.
     pub needs_level_4: bool,
@@ -81,25 +86,13 @@ impl Server {
             ClientRequest::CheckSalvage if self.is_salvage_pending => ClientReply::SalvagePending,
             ClientRequest::RequestCredit { bytes } => ClientReply::Credit { bytes },
             ClientRequest::RequestTurn { .. } => ClientReply::TurnGranted { max_bytes: TURN_BYTES },
-            ClientRequest::Turn { writes, is_outbox_start, remaining_write_count } => {
-                let has_backlog = remaining_write_count > 0;
-                self.next_grant = has_backlog.then_some(ClientReply::TurnGranted { max_bytes: TURN_BYTES });
-                self.create_reply(ClientRequest::Offer { writes: writes.decode()?, is_outbox_start, has_backlog })?
+            ref turn @ (ClientRequest::Turn { remaining_write_count, .. }
+            | ClientRequest::LegacyTurn { remaining_write_count, .. }) => {
+                self.next_grant =
+                    (remaining_write_count > 0).then_some(ClientReply::TurnGranted { max_bytes: TURN_BYTES });
+                self.save_offer(turn)
             }
-            ClientRequest::Offer { writes, .. } => {
-                let save_write = |write: Write| {
-                    assert!(
-                        write.predecessor().is_none_or(|id| self.receipts.contains_key(&id)),
-                        "{} would wait for ever",
-                        write.id
-                    );
-                    self.save_write(write, "own")
-                };
-                ClientReply::Saved {
-                    receipts: writes.into_iter().map(save_write).collect(),
-                    credit_bytes: CREDIT_BYTES,
-                }
-            }
+            ClientRequest::Offer { .. } | ClientRequest::LegacyOffer { .. } => self.save_offer(&request),
             ClientRequest::Read(ReadRequest { read_id, query, producers, .. }) => {
                 let answer = answer_from_log(&self.log, &query, &producers, &Default::default());
                 ClientReply::Read { read_id, result: Ok(ReadAnswer { answer, is_confirmed: true }) }
@@ -108,11 +101,33 @@ impl Server {
         })
     }
 
+    fn save_offer(&mut self, request: &ClientRequest) -> ClientReply {
+        let envelopes = request.list_envelopes().into_iter().flatten();
+        let mut contexts = envelopes.map(|Envelope { context, .. }| context);
+        let save_write = |write: Write| {
+            assert!(
+                write.predecessor().is_none_or(|id| self.receipts.contains_key(&id)),
+                "{} would wait for ever",
+                write.id
+            );
+            let mut admitted = AdmittedWrite { context: contexts.next(), ..AdmittedWrite::new(write, "own".into()) };
+            if admitted.context.as_ref().is_some_and(|context| context.branch != self.branch) {
+                admitted.lower_versions(self.shared_position);
+            }
+            self.save_admitted_write(admitted)
+        };
+        let receipts = request.list_writes().into_iter().map(save_write).collect();
+        ClientReply::Saved { receipts, credit_bytes: CREDIT_BYTES }
+    }
+
     pub fn save_write(&mut self, write: Write, device: &str) -> Receipt {
-        if let Some(&receipt) = self.receipts.get(&write.id) {
+        self.save_admitted_write(AdmittedWrite::new(write, device.into()))
+    }
+
+    fn save_admitted_write(&mut self, mut admitted: AdmittedWrite) -> Receipt {
+        if let Some(&receipt) = self.receipts.get(&admitted.write.id) {
             return receipt;
         }
-        let mut admitted = AdmittedWrite::new(write, device.into());
         let first_position = WritePosition(self.get_position().0 + 1);
         let Ok(earlier_receipt) = Evaluator::new(&self.log[..]).evaluate_write(&admitted, first_position);
         admitted.authorization = admitted.authorization.upgrade_rules(FormatLevel::CURRENT);
@@ -159,13 +174,31 @@ impl Fixture {
     }
 
     pub fn create_online() -> Self {
+        Self::create_online_with(Release::CURRENT)
+    }
+
+    pub fn create_online_with(server_release: Release) -> Self {
         let mut fixture = Self::create_offline();
+        fixture.client.server_release = server_release;
         fixture.connect();
         fixture
     }
 
     pub fn restart(&mut self) {
+        let server_release = self.client.server_release;
         self.client = Client::load(create_identity(), &mut self.storage, &mut self.rng).unwrap();
+        self.client.server_release = server_release;
+    }
+
+    /// Stores the outbox as releases before 0.5 did, without envelopes, after `edit` has changed each write.
+    pub fn downgrade_outbox(&mut self, edit: impl Fn(&mut Write)) {
+        for key in self.storage.list_keys(Table::Outbox, &[], usize::MAX).unwrap() {
+            let row = self.storage.get(Table::Outbox, &key).unwrap().unwrap();
+            let Envelope { mut write, .. } = postcard::from_bytes(&row[1..]).unwrap();
+            edit(&mut write);
+            store_row(&mut self.storage, Table::Outbox, &key, &write).unwrap();
+        }
+        self.storage.delete(Table::ClientState, b"write context").unwrap();
     }
 
     pub fn connect(&mut self) {

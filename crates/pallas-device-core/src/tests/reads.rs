@@ -161,8 +161,8 @@ fn create_gap() -> Fixture {
     let mut fixture = Fixture::create_online();
     fixture.submit_write("a", Put, json!({"n": 1}));
     fixture.submit_write("b", Put, json!({"n": 2}));
-    let [ClientRequest::Offer { writes, .. }] = &fixture.take_requests()[..] else { panic!("expected one offer") };
-    fixture.server.save_write(writes[1].clone(), "own");
+    let [ClientRequest::Offer { envelopes, .. }] = &fixture.take_requests()[..] else { panic!("expected one offer") };
+    fixture.server.save_write(envelopes[1].write.clone(), "own");
     fixture.client.replace_session(&mut fixture.storage, Some(Epoch { generation: 1, number: 2 })).unwrap();
     fixture.send_notice();
     fixture
@@ -176,7 +176,6 @@ fn a_write_is_read_although_only_its_successor_was_salvaged() {
 #[test]
 fn a_write_that_a_full_site_cannot_save_delays_only_the_reads_of_its_record() {
     let mut fixture = create_gap();
-    fixture.run_round_trip();
     let [inquiry, ClientRequest::Offer { .. }] = &fixture.take_requests()[..] else {
         panic!("expected an early offer")
     };

@@ -14,8 +14,8 @@ use serde_json::{Value, json};
 
 use super::fixture::{Fixture, create_change, create_key};
 use crate::cache::{CacheEntry, Selector};
-use crate::rows::{load_row, store_row};
-use crate::storage::{Storage, Table};
+use crate::rows::store_row;
+use crate::storage::Table;
 use crate::{Consistency, WriteState};
 
 fn get_outcome(fixture: &Fixture, write_id: WriteId) -> Outcome {
@@ -36,11 +36,7 @@ fn pending_writes_of_release_0_1_overwrite_exactly_the_unseen_changes() {
         fixture.disconnect();
         let edits = [("patched", Patch, json!({"dose": 2})), ("deleted", Delete, Value::Null), ("new", Put, json!({}))];
         let write_ids = edits.clone().map(|(id, operation, value)| fixture.submit_write(id, operation, value));
-        for key in fixture.storage.list_keys(Table::Outbox, &[], usize::MAX).unwrap() {
-            let mut write: Write = load_row(&fixture.storage, Table::Outbox, &key).unwrap().unwrap();
-            write.changes[0].read_version = None;
-            store_row(&mut fixture.storage, Table::Outbox, &key, &write).unwrap();
-        }
+        fixture.downgrade_outbox(|write| write.changes[0].read_version = None);
         for (id, ..) in edits.into_iter().filter(|_| has_unseen_changes) {
             fixture.server.save_change(create_change(id, Put, json!({"dose": 3})));
         }
@@ -147,7 +143,7 @@ fn a_pending_write_of_release_0_2_knows_of_the_markers_that_were_applied_at_the_
     let write =
         Write { id, previous_producer_write: None, time_ms: 0, changes: vec![create_change("1", Put, json!({}))] };
     fixture.submit_write("1", Put, json!({}));
-    fixture.storage.delete(Table::ClientState, b"known erasures").unwrap();
+    fixture.downgrade_outbox(|_| {});
     store_row(&mut fixture.storage, Table::Outbox, &0_u64.to_be_bytes(), &write).unwrap();
 
     // The second start follows a later marker.

@@ -41,10 +41,10 @@ fn a_backlog_is_offered_within_the_credit() {
         fixture.submit_write("a", Put, json!({"text": "x".repeat(size)}));
     }
     let requests = fixture.take_requests();
-    let [ClientRequest::Offer { writes, .. }, ClientRequest::RequestTurn { .. }] = &requests[..] else {
+    let [offer @ ClientRequest::Offer { .. }, ClientRequest::RequestTurn { .. }] = &requests[..] else {
         panic!("{} requests", requests.len())
     };
-    assert!(writes.iter().map(Write::size_bytes).sum::<usize>() <= CREDIT_BYTES as usize);
+    assert!(offer.list_writes().iter().map(Write::size_bytes).sum::<usize>() <= CREDIT_BYTES as usize);
     assert_eq!(fixture.take_requests(), []);
     fixture.connect();
     fixture.exchange_messages();

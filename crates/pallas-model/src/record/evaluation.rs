@@ -9,6 +9,7 @@ use pallas_wire::collection::{CHUNK_COLLECTION, RESOLVED_CONFLICT_COLLECTION, ge
 use pallas_wire::untagged_producers::UntaggedProducers;
 use pallas_wire::write::{AdmittedWrite, Change, Permission, Receipt, Rules};
 
+use super::hidden_attachments::{has_unseen_attachment, is_checked_deletion};
 use super::log_reader::LogReader;
 use super::open_record::OpenRecord;
 use super::provenance::Reader;
@@ -136,15 +137,20 @@ impl<'a, L: LogReader + ?Sized> Evaluator<'a, L> {
     /// Applies all changes or none, and marks the `entries` that overwrote a value.
     fn apply_changes(&mut self, admitted: &AdmittedWrite, entries: &mut [LogEntry]) -> Result<Outcome, L::Error> {
         let first_position = entries[0].position;
-        let mut changes = Vec::from_iter(admitted.write.changes.iter().zip(entries));
+        let mut changes = Vec::from_iter(admitted.write.changes.iter().zip(entries.iter_mut()));
         changes.sort_by_key(|(change, _)| &change.key);
         let (mut keys, mut sizes, mut is_effective) = (Vec::new(), ResultSizes::default(), true);
+        let mut deletion_positions = Vec::new();
         for record_changes in changes.chunk_by_mut(|(left, _), (right, _)| left.key == right.key) {
             let key = &record_changes[0].0.key;
             let log = self.log;
             let inherited = self.find_inherited_writes(admitted, record_changes)?;
             let author = Reader::new(admitted, &inherited);
             let record = self.open_record(admitted, record_changes)?;
+            let (last_change, last_entry) = &record_changes[record_changes.len() - 1];
+            if is_checked_deletion(admitted, last_change) && !record.is_deleted() {
+                deletion_positions.push(last_entry.position);
+            }
             is_effective = meets_preconditions(record, log, admitted, author, record_changes)?;
             if is_effective {
                 keys.push(key);
@@ -162,11 +168,18 @@ impl<'a, L: LogReader + ?Sized> Evaluator<'a, L> {
                 self.records.insert(key.clone(), record);
             }
         }
-        Ok(match is_effective {
-            true if changes.iter().any(|(_, entry)| entry.outcome == Outcome::Overwrote) => Outcome::Overwrote,
-            true => Outcome::Applied,
-            false => Outcome::Conflict,
-        })
+        if !is_effective {
+            return Ok(Outcome::Conflict);
+        }
+        // The same write may have deleted or replaced an attachment, so this follows all its changes.
+        for position in deletion_positions {
+            let entry = &mut entries[(position.0 - first_position.0) as usize];
+            if has_unseen_attachment(self.log, &self.records, admitted, &entry.key)? {
+                entry.outcome = Outcome::Overwrote;
+            }
+        }
+        let has_overwritten = entries.iter().any(|entry| entry.outcome == Outcome::Overwrote);
+        Ok(if has_overwritten { Outcome::Overwrote } else { Outcome::Applied })
     }
 
     /// Looks up the author's untagged producers only if the outcome of `changes` can depend on them.

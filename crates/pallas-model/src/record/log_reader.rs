@@ -1,8 +1,10 @@
 //! What the evaluation of a write reads from the log before it.
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 
 use pallas_codec::entry::{LogEntry, Outcome, RecordKey, WriteId, WritePosition};
+use pallas_wire::collection::ATTACHMENT_COLLECTION;
 
 use super::replay::{KeyState, RecordReplay};
 
@@ -17,6 +19,9 @@ pub trait LogReader {
     /// Returns the entry at `position`, unless there is none or its outcome is `applied`. It may omit a chunk of an
     /// attachment, which is never listed as a conflict.
     fn find_conflict(&self, position: WritePosition) -> Result<Option<LogEntry>, Self::Error>;
+
+    /// Returns the keys of the attachments' descriptors whose ids start with `prefix`. It may include deleted ones.
+    fn list_descriptor_keys(&self, prefix: &str) -> Result<BTreeSet<RecordKey>, Self::Error>;
 
     /// Returns the first write of the last producer that the store `store_tag` had before that tag. Of several producers
     /// that precede the tag, the highest counts.
@@ -42,6 +47,11 @@ impl LogReader for [LogEntry] {
     fn find_conflict(&self, position: WritePosition) -> Result<Option<LogEntry>, Infallible> {
         let entry = self.binary_search_by_key(&position, |entry| entry.position).ok().map(|index| &self[index]);
         Ok(entry.filter(|entry| entry.outcome != Outcome::Applied).cloned())
+    }
+
+    fn list_descriptor_keys(&self, prefix: &str) -> Result<BTreeSet<RecordKey>, Infallible> {
+        let keys = self.iter().map(|entry| &entry.key);
+        Ok(keys.filter(|key| key.collection == ATTACHMENT_COLLECTION && key.id.starts_with(prefix)).cloned().collect())
     }
 
     fn find_last_untagged_opening(&self, store_tag: [u8; 3]) -> Result<Option<(WriteId, WritePosition)>, Infallible> {

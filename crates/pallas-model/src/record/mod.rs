@@ -3,6 +3,7 @@
 mod decimal;
 mod document;
 mod evaluation;
+mod hidden_attachments;
 mod log_reader;
 mod open_record;
 mod provenance;

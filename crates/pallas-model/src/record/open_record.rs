@@ -60,6 +60,14 @@ impl OpenRecord {
         self.first_change.map(|_| self.replay.into_state())
     }
 
+    pub fn get_replay(&self) -> &RecordReplay {
+        &self.replay
+    }
+
+    pub fn is_deleted(&self) -> bool {
+        self.replay.document.is_none() && self.replay.provenance.writes.get_last_position().0 > 0
+    }
+
     pub fn read_value(&self) -> Option<bytes::Bytes> {
         self.replay.document.clone().map(Document::into_bytes)
     }

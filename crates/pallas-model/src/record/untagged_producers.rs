@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use super::provenance::{NewestNames, Reader};
 use pallas_wire::untagged_producers::UntaggedProducers;
+use pallas_wire::write::Rules;
 
 /// A store lists at most [`UntaggedProducers::MAX_COUNT`] producers before its last, so one of this many is foreign.
 const MAX_TRACED_PRODUCERS: usize = UntaggedProducers::MAX_COUNT + 2;
@@ -34,12 +35,20 @@ impl UntaggedWrites {
         self.names.last_position
     }
 
-    /// Returns whether a write after the version of `reader` has another name, or a producer that its store never had.
-    pub fn has_foreign_write(&self, Reader { device, producer, read_version, inherited, .. }: Reader<'_>) -> bool {
-        let start_position = read_version.max(inherited.unlisted_position);
-        let mut writes = self.producers.iter().take_while(|(position, _)| *position > start_position);
-        self.names.get_other_device_position(device) > read_version
-            || writes.any(|(_, tag)| *tag != producer.get_store_tag() && !inherited.earlier_tags.contains(tag))
+    /// Returns whether a write after the version of `reader` has a producer that its store never had, or another name.
+    /// From [`Rules::V0_5`], a store also owns the writes of its listed producers under one earlier name.
+    pub fn has_foreign_write(
+        &self,
+        Reader { device, producer, rules, read_version, inherited, .. }: Reader<'_>,
+    ) -> bool {
+        let has_foreign_producer = |start_position| {
+            let mut writes = self.producers.iter().take_while(|(position, _)| *position > start_position);
+            writes.any(|(_, tag)| *tag != producer.get_store_tag() && !inherited.earlier_tags.contains(tag))
+        };
+        if self.names.get_other_device_position(device) <= read_version {
+            return has_foreign_producer(read_version.max(inherited.unlisted_position));
+        }
+        rules < Rules::V0_5 || self.names.other_device_position > read_version || has_foreign_producer(read_version)
     }
 
     /// Omits the producers up to the newest write of another name, because whoever has missed one has missed two names.

@@ -300,7 +300,10 @@ impl Leadership {
     }
 
     fn handle_client_request(&mut self, context: &mut Context, connection: ConnectionId, request: ClientRequest) {
-        if matches!(request, ClientRequest::Offer { has_backlog: true, .. }) {
+        if matches!(
+            request,
+            ClientRequest::Offer { has_backlog: true, .. } | ClientRequest::LegacyOffer { has_backlog: true, .. }
+        ) {
             self.notices.record_first_write(context, connection);
         }
         let is_revoked = self.is_revoked(context, connection);
@@ -326,7 +329,8 @@ impl Leadership {
                 service.record_known_erasures(connection, write_id, Some(get_knowledge(known)));
             }
             (request, Phase::Serving(service), Some(replicator)) if !is_revoked => {
-                service.handle_request(context, &self.roster, replicator, connection, request);
+                let find_shared_position = |branch| self.proposer.find_shared_position(branch);
+                service.handle_request(context, &self.roster, replicator, connection, request, find_shared_position);
             }
             (ClientRequest::Read(request), ..) => {
                 let result = Err(if is_revoked { ReadRefusal::Forbidden } else { ReadRefusal::Restoring });
@@ -369,8 +373,8 @@ impl Leadership {
 
     pub fn on_store_event(&mut self, context: &mut Context, event: StoreEvent) {
         match (event, &mut self.phase) {
-            (StoreEvent::TailRestored { last_writes, erasures }, _) => {
-                self.start_serving(context, &last_writes, erasures)
+            (StoreEvent::TailRestored { last_writes, erasures, enrolments }, _) => {
+                self.start_serving(context, &last_writes, erasures, &enrolments)
             }
             (StoreEvent::Applied(receipts), Phase::Serving(service)) => {
                 if let Some(position) = service.on_applied(context, &self.roster, receipts) {

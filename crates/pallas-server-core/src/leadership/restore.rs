@@ -14,6 +14,7 @@ use pallas_wire::register::branch::Branch;
 use pallas_wire::register::{EpochStart, ExtentId, LossReport, VoterSet};
 use pallas_wire::simulation::{Mutation, RareState};
 use pallas_wire::status::archive::{Shortage, SpaceStatus};
+use pallas_wire::system_record::Enrolment;
 
 use super::proposer::Change;
 use super::{Leadership, Phase};
@@ -239,7 +240,13 @@ impl Leadership {
         }
     }
 
-    pub(super) fn start_serving(&mut self, context: &mut Context, last_writes: &[WriteId], erasures: ErasureIndex) {
+    pub(super) fn start_serving(
+        &mut self,
+        context: &mut Context,
+        last_writes: &[WriteId],
+        erasures: ErasureIndex,
+        enrolments: &[Enrolment],
+    ) {
         let Phase::ApplyingTail { ref mut tail, raw_bytes } = self.phase else { return };
         let tail = take(tail);
         tracing::info!(epoch = u64::from(self.epoch()), "serving");
@@ -251,7 +258,7 @@ impl Leadership {
         }
         context.archive.on_serving(context.now, &mut context.presence, &mut context.link);
         context.archive.record_restored_tail(context.now, self.value(), &tail.batches);
-        let mut service = Service::new(context, &self.roster, self.value(), &tail, last_writes, erasures);
+        let mut service = Service::new(context, &self.roster, self.value(), &tail, last_writes, erasures, enrolments);
         self.notices.set_erased_position(service.get_erased_position());
         context.archive.on_markers_restored(
             context.now,

@@ -1,14 +1,13 @@
 //! Applies the markers to the writes that enter the log (rule E4).
 //!
-//! A write to an erased record takes effect only if its author knew of the erasure. Such writes are rare, so an offer
-//! does not say what the author knew: the write waits while the server asks.
+//! A write to an erased record takes effect only if its author knew of the erasure. The envelope says that.
 
 use std::collections::BTreeMap;
 
 use pallas_codec::entry::{Outcome, WriteId, WritePosition};
 use pallas_model::erasure::{Erasure, ErasureIndex, WriteFilter};
 use pallas_wire::attachment::is_progress_key;
-use pallas_wire::client_message::NEXT_WRITE_PRODUCER;
+use pallas_wire::client_message::{ClientReply, NEXT_WRITE_PRODUCER};
 use pallas_wire::erasure::{BranchPosition, ErasureMarker, is_marker_write};
 use pallas_wire::ids::ConnectionId;
 use pallas_wire::simulation::{Mutation, RareState};
@@ -25,26 +24,24 @@ const UNAPPLIED_POSITION: WritePosition = WritePosition(u64::MAX);
 pub type Knowledge = (BranchPosition, WritePosition);
 
 #[derive(Debug, Default)]
-struct Author {
-    asked_write: Option<WriteId>,
-    answer: Option<(WriteId, Option<Knowledge>)>,
+struct Confirmation {
     /// The newest marker that the device has confirmed for all its later writes.
-    confirmed_position: WritePosition,
-    is_confirmation_requested: bool,
+    position: WritePosition,
+    is_requested: bool,
 }
 
-impl Author {
-    /// Returns whether the author knew of `erasure` when it made `change`, or `None` if it has to be asked.
-    fn knows_erasure(&self, (write_id, time_ms): (WriteId, i64), change: &Change, erasure: &Erasure) -> Option<bool> {
-        let includes_marker = |(known, shared_position)| erasure.is_known(known, shared_position, time_ms);
-        match self.answer? {
-            (id, Some(knowledge)) if id == write_id => Some(includes_marker(knowledge)),
-            (id, None) if id == write_id => Some(follows_erasure(time_ms, change, erasure)),
-            (id, Some(knowledge)) if id.producer == write_id.producer && id < write_id => {
-                includes_marker(knowledge).then_some(true)
-            }
-            _ => None,
-        }
+/// Returns whether an author with `knowledge` knew of `erasure` when it made `change` at `time_ms`.
+fn knows_erasure(
+    index: &ErasureIndex,
+    knowledge: Option<Knowledge>,
+    time_ms: i64,
+    change: &Change,
+    erasure: &Erasure,
+) -> bool {
+    let erasure = index.resolve_erasure(erasure, change.read_version.or(change.if_version));
+    match knowledge {
+        Some((known, shared_position)) => erasure.is_known(known, shared_position, time_ms),
+        None => follows_erasure(time_ms, change, &erasure),
     }
 }
 
@@ -65,9 +62,8 @@ pub struct ErasureGate {
     pub planned_position: WritePosition,
     /// The admitted writes to the collection of markers that have no receipt yet, in order.
     unapplied_writes: Vec<Write>,
-    authors: BTreeMap<ConnectionId, Author>,
-    /// The writes whose authors have to be asked.
-    pub pending_queries: Vec<(ConnectionId, WriteId)>,
+    confirmations: BTreeMap<ConnectionId, Confirmation>,
+    pub pending_questions: Vec<(ConnectionId, ClientReply)>,
 }
 
 impl ErasureGate {
@@ -75,43 +71,36 @@ impl ErasureGate {
         Self { erased_position: index.find_last_position(), filter: WriteFilter::new(index), ..Self::default() }
     }
 
-    pub fn record_answer(&mut self, connection: ConnectionId, write_id: WriteId, knowledge: Option<Knowledge>) {
-        let Some(author) = self.authors.get_mut(&connection) else { return };
-        if write_id.producer == NEXT_WRITE_PRODUCER {
-            author.confirmed_position = knowledge.map(|(known, shared)| known.position.min(shared)).unwrap_or_default();
-            author.is_confirmation_requested = false;
-        } else if author.asked_write.take_if(|asked| *asked == write_id).is_some() {
-            author.answer = Some((write_id, knowledge));
+    /// Records the device's answer to the question of [`Self::poll_confirmation`].
+    pub fn record_confirmation(&mut self, connection: ConnectionId, knowledge: Option<Knowledge>) {
+        if let Some(confirmation) = self.confirmations.get_mut(&connection) {
+            let position = knowledge.map(|(known, shared)| known.position.min(shared)).unwrap_or_default();
+            *confirmation = Confirmation { position, is_requested: false };
         }
     }
 
     /// Returns whether the device has confirmed that it knows of the marker at `position`, and asks it otherwise.
     fn poll_confirmation(&mut self, connection: ConnectionId, position: WritePosition) -> bool {
-        let author = self.authors.entry(connection).or_default();
-        let is_confirmed = author.confirmed_position >= position;
-        if !is_confirmed && position <= self.erased_position && !author.is_confirmation_requested {
-            author.is_confirmation_requested = true;
-            self.pending_queries.push((connection, WriteId { producer: NEXT_WRITE_PRODUCER, sequence: position.0 }));
+        let confirmation = self.confirmations.entry(connection).or_default();
+        let is_confirmed = confirmation.position >= position;
+        if !is_confirmed && position <= self.erased_position && !confirmation.is_requested {
+            confirmation.is_requested = true;
+            let next_write = WriteId { producer: NEXT_WRITE_PRODUCER, sequence: position.0 };
+            self.pending_questions.push((connection, ClientReply::AskKnownErasures(next_write)));
         }
         is_confirmed
     }
 
     pub fn remove_connection(&mut self, connection: ConnectionId) {
-        self.authors.remove(&connection);
+        self.confirmations.remove(&connection);
     }
 
-    /// Returns whether `write` has to wait for an answer of its author, which it asks once.
-    pub fn await_answer(&mut self, source: Source, write: &Write) -> bool {
-        let Source::Device(connection) = source else { return false };
-        let mut erasures = write.changes.iter().filter_map(|change| Some((change, self.filter.find_erasure(change)?)));
-        erasures.any(|(change, erasure)| {
-            let erasure = &self.filter.index.resolve_erasure(erasure, change.read_version.or(change.if_version));
-            let author = self.authors.entry(connection).or_default();
-            let needs_answer = author.knows_erasure((write.id, write.time_ms), change, erasure).is_none();
-            if needs_answer && author.asked_write.is_none() {
-                self.pending_queries.push((connection, *author.asked_write.insert(write.id)));
-            }
-            needs_answer
+    /// Returns whether `knowledge` proves that the author of `write` knew of every erasure of its records.
+    pub fn knows_all_erasures(&self, write: &Write, knowledge: Option<Knowledge>) -> bool {
+        write.changes.iter().all(|change| {
+            self.filter.find_erasure(change).is_none_or(|erasure| {
+                knowledge.is_some() && knows_erasure(&self.filter.index, knowledge, write.time_ms, change, erasure)
+            })
         })
     }
 
@@ -121,7 +110,7 @@ impl ErasureGate {
     }
 
     /// Gives `admitted`, the next write of the log, its final form, and returns whether that differs.
-    pub fn filter_write(&mut self, source: Source, admitted: &mut AdmittedWrite) -> bool {
+    pub fn filter_write(&mut self, source: Source, admitted: &mut AdmittedWrite, knowledge: Option<Knowledge>) -> bool {
         let (id, time_ms) = (admitted.write.id, admitted.write.time_ms);
         if is_marker_write(&admitted.write) && !admitted.is_refused() {
             insert_marker(&mut self.filter.index, &admitted.write, None);
@@ -131,10 +120,7 @@ impl ErasureGate {
         let index = self.filter.index.clone();
         let is_filtered = self.filter.filter_write(admitted, |change, erasure| match source {
             _ if Mutation::NoErasureFilter.is_enabled() => true,
-            Source::Device(connection) => self.authors.get(&connection).is_some_and(|author| {
-                let erasure = &index.resolve_erasure(erasure, change.read_version.or(change.if_version));
-                author.knows_erasure((id, time_ms), change, erasure).unwrap_or(false)
-            }),
+            Source::Device(_) => knows_erasure(&index, knowledge, time_ms, change, erasure),
             _ => erasure.position <= self.planned_position,
         });
         let changes = &admitted.write.changes;
@@ -201,13 +187,13 @@ mod tests {
             |position| Some((BranchPosition { branch: 0, position: WritePosition(position) }, WritePosition(u64::MAX)));
         let mut gate = ErasureGate::default();
         assert!(!gate.poll_confirmation(connection, position));
-        assert_eq!(gate.pending_queries, [], "a question must follow the notice");
+        assert_eq!(gate.pending_questions, [], "a question must follow the notice");
         gate.erased_position = position;
 
         for answer in [None, create_knowledge(2), create_knowledge(5)] {
             assert!(!gate.poll_confirmation(connection, position) && !gate.poll_confirmation(connection, position));
-            let [(_, write_id)] = std::mem::take(&mut gate.pending_queries).try_into().unwrap();
-            gate.record_answer(connection, write_id, answer);
+            assert_eq!(std::mem::take(&mut gate.pending_questions).len(), 1);
+            gate.record_confirmation(connection, answer);
         }
 
         assert!(gate.poll_confirmation(connection, position));
@@ -227,10 +213,8 @@ mod tests {
             };
             let (mut gate, mut admitted) = (ErasureGate::new(index.clone()), create_write(1, 0, vec![change]));
             let known = BranchPosition { branch: 1, position: WritePosition(known_position) };
-            let answer = Some((admitted.write.id, Some((known, WritePosition(u64::MAX)))));
-            gate.authors.insert(connection, Author { answer, ..Author::default() });
 
-            gate.filter_write(Source::Device(connection), &mut admitted);
+            gate.filter_write(Source::Device(connection), &mut admitted, Some((known, WritePosition(u64::MAX))));
 
             assert_eq!(admitted.write.changes[0].value.is_empty(), is_erased);
         }
@@ -253,10 +237,7 @@ mod tests {
             };
             let mut admitted = create_write(1, time_ms, vec![change]);
 
-            assert!(gate.await_answer(Source::Device(ConnectionId(1)), &admitted.write));
-            gate.record_answer(ConnectionId(1), admitted.write.id, None);
-            assert!(!gate.await_answer(Source::Device(ConnectionId(1)), &admitted.write));
-            gate.filter_write(Source::Device(ConnectionId(1)), &mut admitted);
+            gate.filter_write(Source::Device(ConnectionId(1)), &mut admitted, None);
 
             append_writes(&mut log, &[admitted]);
             assert_eq!((log[2].outcome, log[2].value.is_empty()), (expected, expected == Outcome::Erased));

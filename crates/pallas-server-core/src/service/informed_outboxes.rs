@@ -1,6 +1,6 @@
 //! Keeps a salvaged marker from erasing the writes of an outbox whose author knew of it (rule E7).
 //!
-//! The list of those writes enters the log before their device may offer them, so each plan that sees one also sees the
+//! The list of those writes enters the log before them, so each plan that sees one also sees the
 //! list. A marker whose plan may have missed one is not admitted, and is planned again.
 
 use pallas_codec::entry::WriteId;
@@ -24,7 +24,7 @@ pub struct InformedOutboxes {
 }
 
 impl InformedOutboxes {
-    /// Queues the reply `shared`, and returns the list that must be admitted before it.
+    /// Queues the reply `shared` for a device of release 0.4, and returns the list that must be admitted before it.
     pub fn record_request(
         &mut self,
         connection: ConnectionId,
@@ -32,9 +32,15 @@ impl InformedOutboxes {
         mut ranges: Vec<InformedWrites>,
     ) -> Option<AdmittedWrite> {
         ranges.retain(|range| range.marker.position > shared.position);
-        let list = create_annotation_write(&ranges);
+        let list = self.record_ranges(ranges);
         self.pending_replies.push((connection, shared, list.as_ref().map(|list| list.write.id)));
-        ranges.retain(|range| !self.ranges.contains(range));
+        list
+    }
+
+    /// Returns the list that must be admitted before the writes of `ranges`.
+    pub fn record_ranges(&mut self, mut ranges: Vec<InformedWrites>) -> Option<AdmittedWrite> {
+        let list = create_annotation_write(&ranges);
+        ranges.retain(|range| range.marker.position.0 > 0 && !self.ranges.contains(range));
         self.ranges.extend(ranges);
         list
     }

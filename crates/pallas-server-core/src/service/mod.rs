@@ -14,16 +14,17 @@ mod erasure_gate;
 mod failed_edits;
 mod growth;
 mod informed_outboxes;
+mod legacy_devices;
 mod offer_queue;
+mod producer_owners;
 mod producer_table;
 mod reads;
 mod recent_deletions;
 mod salvage;
-mod server_records;
 mod shared_tags;
 mod space_budget;
+mod system_records;
 mod tail_space;
-mod upgraded_stores;
 mod upload_turns;
 mod uploads;
 
@@ -38,16 +39,19 @@ use pallas_wire::airtime::ByteCost;
 use pallas_wire::client_message::{ClientReply, ClientRequest, SiteSpace};
 use pallas_wire::erasure::{BranchPosition, InformedWrites};
 use pallas_wire::identity::{Peer, RevocationList};
-use pallas_wire::ids::{BatchPosition, ConnectionId, LogPoint};
+use pallas_wire::ids::{BatchPosition, BranchId, ConnectionId, LogPoint};
 use pallas_wire::register::RegisterValue;
+use pallas_wire::system_record::Enrolment;
 use pallas_wire::time::Instant;
 use pallas_wire::write::{AdmittedWrite, Receipt};
 
-use self::admission::{Admission, Selection};
+use self::admission::{Admission, Offer, Selection};
 use self::allowance::Allowance;
 use self::congestion::CongestionControl;
 pub(crate) use self::credit::INITIAL_CREDIT_BYTES;
+use self::enrolment::Enrolments;
 use self::erasure_gate::Knowledge;
+pub use self::offer_queue::OfferedWrite;
 use self::reads::Reads;
 use self::salvage::Salvage;
 use self::space_budget::SpaceBudget;
@@ -126,6 +130,7 @@ impl Service {
         tail: &RecoveredTail,
         last_writes: &[WriteId],
         erasures: ErasureIndex,
+        enrolments: &[Enrolment],
     ) -> Self {
         let mut budget = SpaceBudget::default();
         tail.batches.iter().for_each(|batch| budget.record_batch(batch));
@@ -133,8 +138,11 @@ impl Service {
         let costs = context.sessions.keys().map(|&connection| context.get_link_cost(connection).max(base_cost));
         let device_weight = costs.map(|cost| cost.get_ratio(base_cost).powf(STARTUP_COST_EXPONENT)).sum();
         let startup_duration = MAX_STARTUP_DURATION.min(STARTUP_AIRTIME_PER_DEVICE.mul_f64(device_weight));
+        let mut admission = Admission::new(last_writes, erasures, !value.loss_reports.is_empty());
+        admission.enrolments = Enrolments::new(enrolments);
+        admission.format_level = context.archive.get_format_level();
         Self {
-            admission: Admission::new(last_writes, erasures, !value.loss_reports.is_empty()),
+            admission,
             congestion: CongestionControl::new(),
             turns: UploadTurns::new(),
             startup_end: context.now + startup_duration,
@@ -181,12 +189,14 @@ impl Service {
         replicator: &Replicator,
         connection: ConnectionId,
         request: ClientRequest,
+        find_shared_position: impl Fn(BranchId) -> WritePosition,
     ) {
         if let Some(reply) =
             self.congestion.update_pace(connection, context.get_link_cost(connection), context.link.costs.base_cost())
         {
             roster.send_reply(context, connection, reply);
         }
+        let branch = roster.epoch().branch();
         match request {
             ClientRequest::Inquire(write_ids) => {
                 find_receipts(context, roster, write_ids, LookupPurpose::Inquiry(connection))
@@ -197,18 +207,33 @@ impl Service {
             ClientRequest::RequestTurn { write_count } => {
                 self.turns.push_upload(context, connection, Upload::Backlog { write_count })
             }
-            ClientRequest::Offer { writes, is_outbox_start, .. } => {
-                self.handle_offer(context, connection, writes, is_outbox_start);
+            ClientRequest::Offer { envelopes, is_outbox_start, .. } => {
+                self.handle_offer(
+                    context,
+                    connection,
+                    Offer::new(envelopes, is_outbox_start, branch, find_shared_position),
+                );
             }
-            ClientRequest::Turn { writes, is_outbox_start, remaining_write_count } => {
-                self.handle_turn(context, connection, &writes, is_outbox_start, remaining_write_count);
+            ClientRequest::Turn { envelopes, is_outbox_start, remaining_write_count } => {
+                let offer = envelopes
+                    .decode()
+                    .map(|decoded| Offer::new(decoded, is_outbox_start, branch, find_shared_position));
+                self.handle_turn(context, connection, offer, envelopes.0.len(), remaining_write_count);
+            }
+            ClientRequest::LegacyOffer { writes, is_outbox_start, .. } => {
+                self.handle_offer(context, connection, legacy_devices::convert_offer(writes, is_outbox_start, branch));
+            }
+            ClientRequest::LegacyTurn { writes, is_outbox_start, remaining_write_count } => {
+                let offer =
+                    writes.decode().map(|decoded| legacy_devices::convert_offer(decoded, is_outbox_start, branch));
+                self.handle_turn(context, connection, offer, writes.0.len(), remaining_write_count);
             }
             ClientRequest::Read(request) => {
                 self.reads.push_read(context, roster, replicator.rounds().last_started() + 1, connection, request);
             }
             ClientRequest::UntaggedProducers(list) => {
                 if let Some(session) = context.sessions.get(&connection) {
-                    self.admission.record_untagged_producers(connection, &session.peer.name, &list);
+                    self.admission.record_untagged_producers(connection, &session.peer.name, list);
                 }
             }
             ClientRequest::WatchSaved(_)
@@ -221,11 +246,11 @@ impl Service {
     }
 
     pub fn is_enrolment_refused(&self, revocations: &RevocationList, peer: &Peer) -> bool {
-        self.admission.enrolments.is_refused(&self.admission.producers, revocations, peer)
+        self.admission.enrolments.is_refused(revocations, peer)
     }
 
     pub fn is_invitation_owner(&self, invitation: PublicKey, key: PublicKey) -> bool {
-        self.admission.enrolments.is_owner(&self.admission.producers, invitation, key)
+        self.admission.enrolments.is_owner(invitation, key)
     }
 
     /// Returns whether an invitation has changed its owner since the last call.
@@ -235,8 +260,9 @@ impl Service {
 
     /// Logs that `peer` has used its invitation, unless the log says so already.
     pub fn record_enrolment(&mut self, peer: &Peer, member_key: PublicKey) {
-        if let Some(writes) = self.admission.enrolments.claim_invitation(&self.admission.producers, peer, member_key) {
-            self.admission.push_recovered(Source::Enrolment, writes.into());
+        let writes = self.admission.enrolments.claim_invitation(peer, member_key, self.admission.format_level);
+        if !writes.is_empty() {
+            self.admission.push_recovered(Source::Enrolment, writes);
         }
     }
 
@@ -330,6 +356,7 @@ impl Service {
 
     /// Applies what is saved, answers what is confirmed, and starts the next round if it is due.
     pub fn run_due_work(&mut self, context: &mut Context, roster: &Roster, replicator: &mut Replicator) {
+        self.admission.format_level = context.archive.get_format_level();
         while let Some(batch) = replicator.pop_saved_batch() {
             self.apply_batch(context, roster, batch);
         }
@@ -346,14 +373,14 @@ impl Service {
         {
             roster.send_reply(context, connection, ClientReply::Credit { bytes });
         }
-        for (connection, write_id) in self.admission.erasures.pending_queries.drain(..) {
-            roster.send_reply(context, connection, ClientReply::AskKnownErasures(write_id));
+        let Admission { erasures, legacy_devices, .. } = &mut self.admission;
+        for (connection, question) in
+            erasures.pending_questions.drain(..).chain(legacy_devices.pending_questions.drain(..))
+        {
+            roster.send_reply(context, connection, question);
         }
         for (connection, shared) in self.admission.informed_outboxes.take_due_replies(&self.admission.producers) {
             roster.send_reply(context, connection, ClientReply::SharedPosition(shared));
-        }
-        for (connection, store_tag) in self.admission.upgraded_stores.pending_queries.drain(..) {
-            roster.send_reply(context, connection, ClientReply::AskUntaggedProducers(store_tag));
         }
         for (connection, store_tag) in self.admission.shared_tags.notices.drain(..) {
             roster.send_reply(context, connection, ClientReply::StoreTagShared(store_tag));
@@ -425,7 +452,7 @@ impl Service {
             self.admission.select_batch(chunk_size, self.admits_offers(context), allowance);
         context.archive.ledger_mut().large_write_segment_bytes = self.admission.get_large_write_segment_bytes();
         for (source, writes) in duplicates {
-            let write_ids = writes.iter().map(|admitted| admitted.write.id).collect();
+            let write_ids = writes.iter().map(|offered| offered.admitted.write.id).collect();
             find_receipts(context, roster, write_ids, LookupPurpose::Duplicates { source, writes });
         }
         if chunk.as_ref().is_some_and(|chunk| !chunk.is_last) && !self.admission.has_started_chunks() {
@@ -522,7 +549,7 @@ impl Service {
             }
             LookupPurpose::Duplicates { source, mut writes } => {
                 let found: HashSet<WriteId> = receipts.iter().map(|receipt| receipt.write_id).collect();
-                writes.retain(|admitted| !found.contains(&admitted.write.id));
+                writes.retain(|offered| !found.contains(&offered.admitted.write.id));
                 self.admission.fill_gaps(source, writes);
                 self.salvage.record_receipts(context, &receipts);
                 if let Source::Device(connection) = source {

@@ -3,9 +3,13 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
+use pallas_codec::entry::WriteId;
+use pallas_wire::ids::BranchId;
 use pallas_wire::write::AdmittedWrite;
 
 use super::allowance::Demand;
+use super::erasure_gate::Knowledge;
+use super::producer_table::ProducerTable;
 use crate::archive::SpaceUse;
 use crate::effect::Source;
 use crate::tail::encode_large_write;
@@ -20,7 +24,7 @@ const MAX_SHORT_TURN_BYTES: usize = TURN_BYTES / 4;
 /// After short turns of this many bytes, one long turn follows, so that a backlog cannot starve.
 const MAX_CONSECUTIVE_SHORT_BYTES: usize = 4 * TURN_BYTES;
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct OfferedWrite {
     pub admitted: AdmittedWrite,
     /// Whether the write may enter the log without its predecessor, which a forced recovery has lost.
@@ -29,6 +33,12 @@ pub struct OfferedWrite {
     pub is_granted: bool,
     /// Whether its store tag identifies its author (rule W1).
     pub is_tag_evaluated: bool,
+    /// The branch in which its device accepted it. `None` for a device of release 0.4, and for the server.
+    pub author_branch: Option<BranchId>,
+    /// `None` if the device has no record of the markers that it knew of.
+    pub knowledge: Option<Knowledge>,
+    /// The writes of the server that must precede it in the log.
+    pub prerequisites: Vec<WriteId>,
     /// What the chunks of a large write carry.
     pub chunk_data: Option<Bytes>,
     segment_bytes: u64,
@@ -43,8 +53,15 @@ impl OfferedWrite {
             is_predecessor_waived,
             is_granted: false,
             is_tag_evaluated: false,
+            author_branch: None,
+            knowledge: None,
+            prerequisites: Vec::new(),
             chunk_data,
         }
+    }
+
+    pub fn has_prerequisites_in(&self, producers: &ProducerTable) -> bool {
+        self.prerequisites.iter().all(|&id| producers.contains(id))
     }
 
     pub fn get_demand(&self, source: Source) -> Demand {

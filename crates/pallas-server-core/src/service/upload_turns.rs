@@ -201,10 +201,11 @@ impl UploadTurns {
         self.next_turn_time = self.next_turn_time + airtime.saturating_sub(turn.airtime).mul_f64(turn_period);
     }
 
-    pub fn record_turn_size(&mut self, writes: &[Write], byte_count: usize) {
-        if let Some(bytes_per_write) = byte_count.checked_div(writes.len()) {
+    pub fn record_turn_size<'a>(&mut self, writes: impl Iterator<Item = &'a Write>, byte_count: usize) {
+        let sizes = Vec::from_iter(writes.map(Write::size_bytes));
+        if let Some(bytes_per_write) = byte_count.checked_div(sizes.len()) {
             self.bytes_per_write = (3 * self.bytes_per_write + bytes_per_write as u64) / 4;
-            let raw_bytes_per_write = writes.iter().map(Write::size_bytes).sum::<usize>() / writes.len();
+            let raw_bytes_per_write = sizes.iter().sum::<usize>() / sizes.len();
             self.raw_bytes_per_write = (15 * self.raw_bytes_per_write + raw_bytes_per_write as u64) / 16;
         }
     }

@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use pallas_wire::backlog::CompressedWrites;
 use pallas_wire::client_message::ClientReply;
 use pallas_wire::ids::ConnectionId;
 use pallas_wire::status::BacklogStatus;
 use pallas_wire::write::{Receipt, Write};
 
+use super::admission::{InvalidOffer, Offer};
 use super::bundler::MIN_CHANGE_BYTES;
 use super::upload_turns::{Upload, UploadKind};
 use super::{MAX_UNSEALED_BYTES, Service};
@@ -64,55 +64,44 @@ impl Service {
         self.admission.bundler.on_encoded(number, encoded);
     }
 
-    pub(super) fn handle_offer(
-        &mut self,
-        context: &mut Context,
-        connection: ConnectionId,
-        writes: Vec<Write>,
-        is_outbox_start: bool,
-    ) {
-        let is_large = writes.iter().any(Write::needs_credit_request);
-        self.queue_writes(context, connection, Some(writes), is_outbox_start, false);
+    pub(super) fn handle_offer(&mut self, context: &mut Context, connection: ConnectionId, offer: Offer) {
+        let is_large = offer.iter_writes().any(Write::needs_credit_request);
+        self.queue_writes(context, connection, Some(offer), false);
         if is_large {
             self.turns.finish_turn(context, connection, UploadKind::LargeWrite);
         }
     }
 
+    /// `offer` is `None` if its `compressed_bytes` could not be decoded.
     pub(super) fn handle_turn(
         &mut self,
         context: &mut Context,
         connection: ConnectionId,
-        compressed: &CompressedWrites,
-        is_outbox_start: bool,
+        offer: Option<Offer>,
+        compressed_bytes: usize,
         remaining_write_count: u32,
     ) {
-        self.turns.charge_excess(context, connection, compressed.0.len(), self.congestion.get_turn_period());
+        self.turns.charge_excess(context, connection, compressed_bytes, self.congestion.get_turn_period());
         self.turns.finish_turn(context, connection, UploadKind::Backlog);
-        let writes = compressed.decode();
-        self.turns.record_turn_size(writes.as_deref().unwrap_or_default(), compressed.0.len());
+        self.turns.record_turn_size(offer.iter().flat_map(Offer::iter_writes), compressed_bytes);
         if remaining_write_count > 0 {
             self.turns.push_upload(context, connection, Upload::Backlog { write_count: remaining_write_count });
         }
-        self.queue_writes(context, connection, writes, is_outbox_start, true);
+        self.queue_writes(context, connection, offer, true);
         self.bundle_backlog(context, connection);
     }
 
-    /// `writes` is `None` if they could not be decoded.
     fn queue_writes(
         &mut self,
         context: &mut Context,
         connection: ConnectionId,
-        writes: Option<Vec<Write>>,
-        is_outbox_start: bool,
+        offer: Option<Offer>,
         is_granted: bool,
     ) {
         let Some(session) = context.sessions.get(&connection) else { return };
-        let format_level = context.archive.get_format_level();
-        let push_offer = |writes| {
-            self.admission.push_offer(connection, &session.peer, writes, is_outbox_start, is_granted, format_level).ok()
-        };
-        if writes.and_then(push_offer).is_none() {
-            tracing::warn!(device = %session.peer.name, "closing a connection whose offers exceed its credit or the limits of a write");
+        let push_offer = |offer| self.admission.push_offer(connection, session, offer, is_granted);
+        if let Err(error) = offer.ok_or(InvalidOffer::Corrupt).and_then(push_offer) {
+            tracing::warn!(device = %session.peer.name, %error, "closing a connection whose offer is invalid");
             context.emit_effect(Effect::Close(connection));
         }
     }

@@ -1,9 +1,12 @@
 //! The reads of one view that the evaluation of writes and the execution of queries need.
 
+use std::collections::BTreeSet;
+
 use pallas_codec::entry::{LogEntry, ProducerId, RecordKey, WriteId, WritePosition};
 use pallas_model::erasure::ErasureIndex;
 use pallas_model::execution::{self, QuerySource};
 use pallas_model::record::{KeyState, LogReader};
+use pallas_wire::collection::ATTACHMENT_COLLECTION;
 use pallas_wire::index::{IndexCursor, IndexDefinition};
 use pallas_wire::query::{ChangeFilter, SortOrder};
 use pallas_wire::write::Receipt;
@@ -32,6 +35,11 @@ impl LogReader for View {
         let (filter, after) = (ChangeFilter::default(), WritePosition(position.0.saturating_sub(1)));
         let entry = self.scan_conflicts(&filter, after).next().transpose()?;
         Ok(entry.filter(|entry| entry.position == position))
+    }
+
+    fn list_descriptor_keys(&self, prefix: &str) -> Result<BTreeSet<RecordKey>> {
+        let keys = self.scan_collection_keys(RecordKey { collection: ATTACHMENT_COLLECTION.into(), id: prefix.into() });
+        keys.take_while(|key| key.as_ref().map_or(true, |key| key.id.starts_with(prefix))).collect()
     }
 
     fn find_last_untagged_opening(&self, store_tag: [u8; 3]) -> Result<Option<(WriteId, WritePosition)>> {

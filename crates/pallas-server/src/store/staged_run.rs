@@ -3,6 +3,7 @@
 //! An outcome depends only on the earlier writes of the same record. The runs are therefore merged first and evaluated
 //! record by record, which reads each record's state once. journal/import.md has the measurements.
 
+use std::collections::BTreeSet;
 use std::iter::Peekable;
 use std::sync::Arc;
 
@@ -218,6 +219,10 @@ impl LogReader for PrecedingLog<'_> {
 
     fn find_conflict(&self, position: WritePosition) -> Result<Option<LogEntry>> {
         self.view.find_conflict(position)
+    }
+
+    fn list_descriptor_keys(&self, prefix: &str) -> Result<BTreeSet<RecordKey>> {
+        self.view.list_descriptor_keys(prefix)
     }
 
     fn find_last_untagged_opening(&self, store_tag: [u8; 3]) -> Result<Option<(WriteId, WritePosition)>> {

@@ -21,6 +21,7 @@ use pallas_model::execution::{QuerySource, answer_from_log};
 use pallas_model::record::{LogReader, append_writes};
 use pallas_wire::client_message::{ClientReply, ClientRequest, ReadAnswer, ReadRefusal, SiteNotice, SiteState};
 use pallas_wire::compatibility::FormatLevel;
+use pallas_wire::envelope::{Envelope, WriteContext};
 use pallas_wire::identity::{Access, Peer, Role};
 use pallas_wire::ids::Epoch;
 use pallas_wire::query::{Page, Query};
@@ -176,10 +177,10 @@ impl Simulation {
 
     fn save_foreign_write(&mut self, changes: Vec<Change>) {
         let id = WriteId { producer: Default::default(), sequence: self.oracle.log.len() as u64 + 1 };
-        self.save_write(Write { id, previous_producer_write: None, time_ms: 0, changes }, "other");
+        self.save_write(Write { id, previous_producer_write: None, time_ms: 0, changes }, "other", None);
     }
 
-    fn save_write(&mut self, write: Write, device: &str) -> Receipt {
+    fn save_write(&mut self, write: Write, device: &str, context: Option<WriteContext>) -> Receipt {
         self.find_receipt(write.id).unwrap_or_else(|| {
             self.print_trace(format_args!(
                 "position {} gets {} {:?}",
@@ -190,7 +191,7 @@ impl Simulation {
             let authorization = Authorization::default().upgrade_rules(self.format_level);
             append_writes(
                 &mut self.oracle.log,
-                &[AdmittedWrite { write, device: device.into(), authorization, context: None }],
+                &[AdmittedWrite { write, device: device.into(), authorization, context }],
             )[0]
         })
     }
@@ -347,13 +348,14 @@ impl Simulation {
             return;
         }
         let reply = match self.requests.swap_remove(self.rng.random_range(0..self.requests.len())) {
-            ref offer @ ClientRequest::Offer { ref writes, .. }
-                if writes[0].predecessor().is_some_and(|id| self.find_receipt(id).is_none()) =>
+            ref offer @ ClientRequest::Offer { ref envelopes, .. }
+                if envelopes[0].write.predecessor().is_some_and(|id| self.find_receipt(id).is_none()) =>
             {
                 return self.requests.push(offer.clone());
             }
-            ClientRequest::Offer { writes, .. } => {
-                let receipts = writes.into_iter().map(|write| self.save_write(write, "own")).collect();
+            ClientRequest::Offer { envelopes, .. } => {
+                let save_write = |Envelope { write, context, .. }| self.save_write(write, "own", Some(context));
+                let receipts = envelopes.into_iter().map(save_write).collect();
                 ClientReply::Saved { receipts, credit_bytes: CREDIT_BYTES }
             }
             ClientRequest::Inquire(ids) => {

@@ -56,9 +56,12 @@ impl From<&DeviceMessage> for ExchangeRole {
     fn from(message: &DeviceMessage) -> Self {
         let DeviceMessage::Fenced { body, .. } = message else { return Self::default() };
         match body {
-            DeviceBody::Client(ClientRequest::Offer { .. } | ClientRequest::Read(_) | ClientRequest::Inquire(_)) => {
-                Self::REQUEST
-            }
+            DeviceBody::Client(
+                ClientRequest::Offer { .. }
+                | ClientRequest::LegacyOffer { .. }
+                | ClientRequest::Read(_)
+                | ClientRequest::Inquire(_),
+            ) => Self::REQUEST,
             DeviceBody::Client(ClientRequest::KnownErasures { .. } | ClientRequest::TaggedKnownErasures { .. }) => {
                 Self::for_reply(1)
             }

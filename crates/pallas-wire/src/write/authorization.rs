@@ -196,7 +196,8 @@ mod tests {
     fn each_variant_keeps_its_encoding() {
         let permission = || Permission::ResolvesWithin(["a".into()].into());
         let [level_4, level_5] = [Rules::V0_4, Rules::V0_5].map(Authorization::with_rules);
-        let context = WriteContext { branch: 3, seen_attachments: vec![WritePosition(4)], ..WriteContext::new(MARKER) };
+        let context =
+            WriteContext { branch: 3, seen_attachments: [WritePosition(4)].into(), ..WriteContext::new(MARKER) };
         for (expected, authorization, context) in [
             ("00", Authorization::with_rules(Rules::V0_1), None),
             ("01", Authorization::create_rejection(Outcome::Refused), None),

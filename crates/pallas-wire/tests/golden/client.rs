@@ -33,7 +33,7 @@ fn create_offer(value: &str) -> ClientRequest {
         ..Change::new(create_key(), operation, value.to_owned())
     });
     let write = Write { id: WRITE_ID, previous_producer_write: Some(WRITE_ID), time_ms: -6, changes: changes.into() };
-    ClientRequest::Offer { writes: vec![write], is_outbox_start: true, has_backlog: false }
+    ClientRequest::LegacyOffer { writes: vec![write], is_outbox_start: true, has_backlog: false }
 }
 
 fn list_queries() -> Vec<Query> {

@@ -12,6 +12,7 @@ use pallas_wire::compatibility::FormatLevel;
 use pallas_wire::identity::Role;
 use pallas_wire::query::{MAX_PAGE_ITEMS, Query, QueryResult};
 use pallas_wire::status::ServerState;
+use pallas_wire::system_record::Enrolment;
 
 use super::authority::Authority;
 
@@ -58,10 +59,12 @@ impl KnownKeys {
         if status.state == ServerState::Serving
             || target_key.is_none() && devices.iter().any(|device| !device.is_online)
         {
-            for Enrolment { name, invitation_key, device_key, member_key, position } in list_enrolments(server)? {
+            for (Enrolment { name, invitation: invitation_key, device_key, member_key, .. }, position) in
+                list_enrolments(server)?
+            {
                 known.keys.remove(&invitation_key);
                 known.device_keys.insert(invitation_key, device_key);
-                let entry = known.insert_key(device_key, name, "device".to_owned());
+                let entry = known.insert_key(device_key, name.to_string(), "device".to_owned());
                 (entry.is_revoked, entry.enrolment_position) = (is_revoked(&invitation_key), Some(position));
                 entry.member_key = Some(member_key);
             }
@@ -187,16 +190,8 @@ fn parse_key(text: &str) -> Option<PublicKey> {
     hex::FromHex::from_hex(text).ok().map(PublicKey)
 }
 
-/// The first use of an invitation, as the log records it.
-struct Enrolment {
-    name: String,
-    invitation_key: PublicKey,
-    device_key: PublicKey,
-    member_key: PublicKey,
-    position: WritePosition,
-}
-
-fn list_enrolments(server: &mut AdminClient) -> anyhow::Result<Vec<Enrolment>> {
+/// Lists the first uses of invitations, each with its position in the log.
+fn list_enrolments(server: &mut AdminClient) -> anyhow::Result<Vec<(Enrolment, WritePosition)>> {
     let (mut enrolments, mut after) = (Vec::new(), None);
     loop {
         let (collection, prefix, order) = (ENROLMENT_COLLECTION.to_owned(), String::new(), Default::default());
@@ -205,12 +200,8 @@ fn list_enrolments(server: &mut AdminClient) -> anyhow::Result<Vec<Enrolment>> {
             bail!("the server's answer is not a page of records");
         };
         enrolments.extend(page.items.iter().filter_map(|record| {
-            let (invitation_key, device_key) = record.id.split_once('/')?;
-            let (invitation_key, device_key) = (parse_key(invitation_key)?, parse_key(device_key)?);
-            let value: serde_json::Value = serde_json::from_slice(&record.value).ok()?;
-            let name = value["name"].as_str()?.to_owned();
-            let member_key = value["member_key"].as_str().and_then(parse_key).unwrap_or(device_key);
-            Some(Enrolment { name, invitation_key, device_key, member_key, position: record.version })
+            let enrolment = Enrolment::parse(&record.id, &record.value).filter(|enrolment| !enrolment.is_salvaged)?;
+            Some((enrolment, record.version))
         }));
         after = page.next;
         if after.is_none() {

@@ -129,7 +129,7 @@ fn revoking_an_administrator_voids_only_unused_invitations() {
     site.issue_credential("administrator", "admin");
     invite_devices(&site, "--credential admin.credential", "name\nearly\nlate\n");
     let early = start_invited_device(&mut site, "early");
-    wait_until("the enrolment is saved", || primary.get_status()["saved_position"] == 2);
+    wait_until("the enrolment is saved", || primary.get_status()["saved_position"] == 1);
 
     site.run_command("revoke admin --fleet-dir fleet --site north --data-dir primary");
     site.assert_command_fails("revoke early --credential admin.credential --data-dir primary", "is revoked");
@@ -145,7 +145,7 @@ fn enrolments_are_neither_exported_nor_imported() {
     let (mut site, primary, _devices) = Site::start(7);
     invite_devices(&site, "--fleet-dir fleet --site north", "name\nstore\n");
     let _store = start_invited_device(&mut site, "store");
-    wait_until("the enrolment is saved", || primary.get_status()["saved_position"] == 2);
+    wait_until("the enrolment is saved", || primary.get_status()["saved_position"] == 1);
     assert_eq!(site.run_command("export --data-dir primary"), "");
     assert_eq!(site.run_command("export --data-dir primary --history"), "");
     site.assert_command_fails("export --data-dir primary --collection _enrolments", "has no collection");
@@ -164,7 +164,7 @@ fn enrolments_are_neither_exported_nor_imported() {
         "import --data-dir primary rows.ndjson",
         "line 1: collection name \"_other\" is reserved",
     );
-    assert_eq!(primary.get_status()["saved_position"], 2);
+    assert_eq!(primary.get_status()["saved_position"], 1);
 }
 
 #[test]

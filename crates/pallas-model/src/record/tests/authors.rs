@@ -26,9 +26,14 @@ fn create_conditional_put(expected: u64) -> (ProducerId, Change) {
     (create_producer(1, 1), Change { if_version: version, read_version: version, ..create_change("a", Put, "{}") })
 }
 
-/// Returns the outcome of the last of `writes` at format levels 3 and 4, which must not depend on their grouping.
+/// Returns the outcome of the last of `writes` at format levels 3 and 4.
 fn evaluate_last_write(writes: &[(ProducerId, Change)]) -> [Outcome; 2] {
-    [FormatLevel::V0_3, FormatLevel::V0_4].map(|level| {
+    evaluate_at_levels(writes, [FormatLevel::V0_3, FormatLevel::V0_4])
+}
+
+/// Returns the outcome of the last of `writes` at each of `levels`, which must not depend on their grouping.
+fn evaluate_at_levels<const N: usize>(writes: &[(ProducerId, Change)], levels: [FormatLevel; N]) -> [Outcome; N] {
+    levels.map(|level| {
         let admitted = Vec::from_iter(writes.iter().enumerate().map(|(index, (producer, change))| {
             let device = if producer.0[11] == OTHER_NAME_BYTE { "other" } else { "tablet" };
             let mut admitted = admit_write(device, vec![change.clone()]);
@@ -133,6 +138,17 @@ fn an_upgraded_store_owns_only_its_listed_producers_and_the_writes_before_an_inc
         writes.push((create_producer(2, 2), Change::new(UntaggedProducers::create_key([1; 3], "tablet"), Put, list)));
         writes.push(create_conditional_put(1));
         assert_eq!(evaluate_last_write(&writes), [Applied, expected], "{editors:?}");
+    }
+}
+
+#[test]
+fn a_renamed_store_owns_the_writes_of_its_last_untagged_producer() {
+    let renamed = create_producer(1, OTHER_NAME_BYTE);
+    for (editors, expected) in [(vec![1], Applied), (vec![2], Overwrote), (vec![2, 1], Overwrote)] {
+        let mut writes = vec![create_foreign_write(Put, "{}")];
+        writes.extend(editors.iter().map(|&byte| (ProducerId([byte; 12]), create_change("a", Patch, r#"{"a":1}"#))));
+        writes.push((renamed, create_own_write(Put, "{}").1));
+        assert_eq!(evaluate_at_levels(&writes, [FormatLevel::V0_4, FormatLevel::V0_5]), [Overwrote, expected]);
     }
 }
 

@@ -185,6 +185,16 @@ fn a_patch_adds_a_member_to_a_new_object_without_a_conflict() {
     }
 }
 
+#[test]
+fn a_patch_of_a_scalar_that_has_become_an_object_overwrites_only_if_it_replaces_a_member() {
+    for (unseen, expected) in [(OBJECT_WITH_DOSE, Overwrote), (OBJECT_WITHOUT_DOSE, Applied)] {
+        for operation in [Patch, Put] {
+            let writes = [("bo", Put, r#"{"a":{"b":0}}"#), ("bo", operation, unseen)];
+            assert_eq!(evaluate_nested_patch(&writes)[1], expected, "{writes:?}");
+        }
+    }
+}
+
 /// Returns whether the patch at `index` changes a top-level member whose value last changed in an unseen write.
 fn has_overwritten_in_model(entries: &[LogEntry], index: usize, read_version: u64) -> bool {
     let read_member = |count: usize, name: &str| {

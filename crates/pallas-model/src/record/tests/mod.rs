@@ -1,5 +1,6 @@
 //! The meaning of each operation, precondition and batch.
 
+mod attachments;
 mod authors;
 mod conflicts;
 mod limits;

@@ -300,6 +300,11 @@ impl LogReader for BranchLog<'_> {
         Ok(entry.filter(|entry| entry.outcome != Outcome::Applied))
     }
 
+    fn list_descriptor_keys(&self, prefix: &str) -> Result<BTreeSet<RecordKey>, QueryFailure> {
+        let attachments = super::attachments::list_attachments(self.run_query, prefix)?;
+        Ok(attachments.iter().map(|attachment| attachment.key.create_descriptor_key()).collect())
+    }
+
     fn find_last_untagged_opening(&self, store_tag: [u8; 3]) -> Result<Option<(WriteId, WritePosition)>, QueryFailure> {
         let Some(write @ (id, _)) = self.find_untagged_write(store_tag)? else { return Ok(None) };
         let first_receipt = find_receipt(self.run_query, WriteId { sequence: 1, ..id })?;

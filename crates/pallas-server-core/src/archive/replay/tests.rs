@@ -44,6 +44,10 @@ impl LogReader for LogWithGaps<'_> {
         self.0.find_conflict(position)
     }
 
+    fn list_descriptor_keys(&self, prefix: &str) -> Result<std::collections::BTreeSet<RecordKey>, Self::Error> {
+        self.0.list_descriptor_keys(prefix)
+    }
+
     fn find_last_untagged_opening(&self, store_tag: [u8; 3]) -> Result<Option<(WriteId, WritePosition)>, Self::Error> {
         self.0.find_last_untagged_opening(store_tag)
     }

@@ -2,7 +2,7 @@
 
 use pallas_codec::entry::WriteId;
 use pallas_wire::acceptor_message::AcceptorRequest;
-use pallas_wire::backlog::TurnBuilder;
+use pallas_wire::backlog::CompressedWrites;
 use pallas_wire::client_message::{ClientReply, ClientRequest, RequestPace};
 use pallas_wire::holder_message::HolderResponse;
 use pallas_wire::identity::Revocation;
@@ -27,9 +27,8 @@ fn create_backlog(cluster: &mut Cluster, device: usize) -> Vec<Write> {
 }
 
 fn send_turn(cluster: &mut Cluster, device: usize, writes: &[Write]) {
-    let mut builder = TurnBuilder::new(u32::MAX);
-    writes.iter().for_each(|write| builder.push_write(write));
-    let turn = ClientRequest::Turn { writes: builder.finish(), is_outbox_start: false, remaining_write_count: 0 };
+    let envelopes = CompressedWrites::encode(&cluster.devices[device].create_envelopes(writes));
+    let turn = ClientRequest::Turn { envelopes, is_outbox_start: false, remaining_write_count: 0 };
     cluster.devices[device].send_request(turn);
 }
 

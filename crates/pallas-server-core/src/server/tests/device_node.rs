@@ -10,6 +10,8 @@ use pallas_device_core::holder;
 use pallas_device_core::memory_storage::MemoryStorage;
 use pallas_device_core::space::FreeSpace;
 use pallas_wire::client_message::{ClientReply, ClientRequest, ReadAnswer, ReadRefusal};
+use pallas_wire::envelope::{Envelope, WriteContext};
+use pallas_wire::erasure::BranchPosition;
 use pallas_wire::holder_message::HolderRequest;
 use pallas_wire::identity::{Peer, Role};
 use pallas_wire::ids::{ConnectionId, StoreId};
@@ -92,12 +94,20 @@ impl DeviceNode {
         self.acceptor.send(DeviceBody::Client(request));
     }
 
+    /// Returns `writes` as accepted in the branch of the device's server, without knowledge of any erasure.
+    pub fn create_envelopes(&self, writes: &[Write]) -> Vec<Envelope> {
+        let branch = self.acceptor.certified_server().map_or(0, |server| server.epoch.branch());
+        let context = WriteContext::new(BranchPosition { branch, ..BranchPosition::default() });
+        writes.iter().map(|write| Envelope::new(context.clone(), write.clone())).collect()
+    }
+
+    pub fn offer_writes(&mut self, writes: &[Write], is_outbox_start: bool) {
+        let envelopes = self.create_envelopes(writes);
+        self.send_request(ClientRequest::Offer { envelopes, is_outbox_start, has_backlog: false });
+    }
+
     pub fn offer_write(&mut self, write: &Write) {
-        self.send_request(ClientRequest::Offer {
-            writes: vec![write.clone()],
-            is_outbox_start: false,
-            has_backlog: false,
-        });
+        self.offer_writes(std::slice::from_ref(write), false);
     }
 
     pub fn handle_message(&mut self, now: Instant, connection: ConnectionId, message: ServerMessage) {

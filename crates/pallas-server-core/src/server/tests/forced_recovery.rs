@@ -130,11 +130,7 @@ fn a_lost_predecessor_is_waived_and_still_logged_once_if_it_turns_up() {
     let spare = force_recovery(&mut cluster, &survivors);
 
     let successor = cluster.devices[author].create_write("{}");
-    cluster.devices[author].send_request(ClientRequest::Offer {
-        writes: vec![successor.clone()],
-        is_outbox_start: true,
-        has_backlog: false,
-    });
+    cluster.devices[author].offer_writes(std::slice::from_ref(&successor), true);
     cluster.wait_until_saved(author, &successor);
     for _ in 0..2 {
         cluster.devices[author].offer_write(&lost);

@@ -143,12 +143,8 @@ fn a_large_write_that_a_succession_interrupts_is_saved_whole_when_offered_again(
 fn a_single_write_goes_ahead_of_other_devices_backlogs() {
     let mut cluster = Cluster::start_site(12);
     for device in 0..11 {
-        let writes = (0..100).map(|_| create_random_write(&mut cluster, device, 2_000)).collect();
-        cluster.devices[device].send_request(ClientRequest::Offer {
-            writes,
-            is_outbox_start: true,
-            has_backlog: false,
-        });
+        let writes: Vec<_> = (0..100).map(|_| create_random_write(&mut cluster, device, 2_000)).collect();
+        cluster.devices[device].offer_writes(&writes, true);
     }
 
     let write = cluster.save_write(11);

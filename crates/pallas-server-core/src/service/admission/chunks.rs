@@ -86,7 +86,8 @@ impl Admission {
             let write = &offered.admitted.write;
             self.bundler.accepts_write(&self.producers, write)
                 && !self.erasures.may_alter_write(write)
-                && !self.upgraded_stores.lacks_list(offered, &self.producers)
+                && offered.has_prerequisites_in(&self.producers)
+                && !self.legacy_devices.lacks_list(source, offered, &self.producers)
         }) {
             self.bundler.push_write(now, max_raw_bytes, source, offered);
         }

@@ -2,36 +2,37 @@
 
 mod bulk_shares;
 mod chunks;
+mod offers;
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use pallas_codec::entry::WriteId;
 use pallas_model::erasure::ErasureIndex;
-use pallas_model::record::validate_key;
+use pallas_wire::client_message::NEXT_WRITE_PRODUCER;
 use pallas_wire::compatibility::FormatLevel;
 use pallas_wire::erasure::is_marker_write;
-use pallas_wire::identity::Peer;
 use pallas_wire::ids::ConnectionId;
 use pallas_wire::simulation::{Mutation, RareState};
 use pallas_wire::untagged_producers::UntaggedProducers;
-use pallas_wire::write::{AdmittedWrite, MAX_BATCH_CHANGES, MAX_WRITE_BYTES, Receipt, Rules, Write};
+use pallas_wire::write::{AdmittedWrite, Receipt};
 
 use self::bulk_shares::BulkShares;
 pub use self::bulk_shares::compute_bulk_share;
 use self::chunks::{Chunks, LargeWrite};
+pub use self::offers::{InvalidOffer, Offer};
 use super::allowance::{Allowance, Demand};
-use super::authorization::authorize_write;
 use super::bundler::Bundler;
-use super::credit::{Grants, MAX_GRANTED_BYTES};
+use super::credit::Grants;
 use super::enrolment::Enrolments;
 use super::erasure_gate::{ErasureGate, Knowledge};
 use super::failed_edits::FailedEdits;
 use super::informed_outboxes::InformedOutboxes;
+use super::legacy_devices::LegacyDevices;
 use super::offer_queue::{OfferQueues, OfferedWrite, TURN_BYTES};
+use super::producer_owners::ProducerOwners;
 use super::producer_table::ProducerTable;
 use super::recent_deletions::RecentDeletions;
 use super::shared_tags::SharedTags;
-use super::upgraded_stores::UpgradedStores;
 use crate::archive::Replay;
 use crate::effect::Source;
 use crate::tail::{Chunk, encode_large_write};
@@ -41,10 +42,6 @@ const MAX_BATCH_BYTES: usize = 64 << 10;
 
 /// After this many batches without another write, the chunks of a large write no longer wait for paced rounds.
 const MIN_CHUNK_ONLY_BATCHES: usize = 8;
-
-/// A device has offered more than its credit, or a write that its own checks must refuse.
-#[derive(Debug)]
-pub struct LimitExceeded;
 
 /// The contents of the next batch.
 #[derive(Debug, Default)]
@@ -56,14 +53,19 @@ pub struct Selection {
     /// The most that the writes which enter the log with this batch add to a segment.
     pub segment_bytes: u64,
     /// Offered writes that the record store has applied before.
-    pub duplicates: BTreeMap<Source, Vec<AdmittedWrite>>,
+    pub duplicates: BTreeMap<Source, Vec<OfferedWrite>>,
 }
 
 #[derive(Debug)]
 pub struct Admission {
     pub producers: ProducerTable,
     pub shared_tags: SharedTags,
-    pub upgraded_stores: UpgradedStores,
+    producer_owners: ProducerOwners,
+    pub legacy_devices: LegacyDevices,
+    /// The committed level of the site, which bounds what a batch may store.
+    pub format_level: FormatLevel,
+    /// The queued writes of the server for which offered writes wait.
+    queued_prerequisites: BTreeSet<WriteId>,
     pub enrolments: Enrolments,
     pub queues: OfferQueues,
     pub grants: Grants,
@@ -94,7 +96,10 @@ impl Admission {
         Self {
             producers: ProducerTable::new(last_writes),
             shared_tags: SharedTags::new(last_writes),
-            upgraded_stores: UpgradedStores::new(last_writes),
+            producer_owners: ProducerOwners::default(),
+            legacy_devices: LegacyDevices::new(last_writes),
+            format_level: FormatLevel::V0_4,
+            queued_prerequisites: BTreeSet::new(),
             enrolments: Enrolments::default(),
             queues: OfferQueues::default(),
             grants: Grants::default(),
@@ -153,73 +158,45 @@ impl Admission {
         self.is_backlogged
     }
 
-    /// Queues the writes of one offer. A write that the role of `peer` forbids is logged with the outcome `refused`.
-    pub fn push_offer(
-        &mut self,
-        connection: ConnectionId,
-        peer: &Peer,
-        writes: Vec<Write>,
-        is_outbox_start: bool,
-        is_granted: bool,
-        format_level: FormatLevel,
-    ) -> Result<(), LimitExceeded> {
-        let source = Source::Device(connection);
-        let (byte_count, granted_bytes) =
-            (writes.iter().map(Write::size_bytes).sum::<usize>(), self.queues.get_granted_bytes(source));
-        let has_credit = match is_granted {
-            true => granted_bytes + byte_count <= MAX_GRANTED_BYTES,
-            false => {
-                self.queues.get_byte_count(source) - granted_bytes + byte_count
-                    <= self.grants.get_queue_limit(connection)
-            }
-        };
-        if !has_credit || !writes.iter().all(is_within_limits) {
-            return Err(LimitExceeded);
-        }
-        let offered = writes.into_iter().enumerate().map(|(index, write)| {
-            let authorization = authorize_write(&peer.access, &write).upgrade_rules(format_level);
-            let is_tag_evaluated = write.id.producer.has_store_tag() && authorization.rules >= Rules::V0_4;
-            self.shared_tags.record_write(write.id);
-            self.upgraded_stores.record_producer(write.id.producer);
-            let admitted = AdmittedWrite { write, device: peer.name.clone(), authorization, context: None };
-            let mut offered = OfferedWrite::new(admitted, is_outbox_start && index == 0);
-            (offered.is_granted, offered.is_tag_evaluated) = (is_granted, is_tag_evaluated);
-            self.shared_tags.mark_write(source, &mut offered);
-            offered
-        });
-        self.queues.push_writes(source, offered);
-        Ok(())
-    }
-
     /// Queues writes that a forced recovery had lost, whatever became of their predecessors.
     pub fn push_recovered(&mut self, source: Source, writes: Vec<AdmittedWrite>) {
         let salvaged = writes.iter().filter(|_| source == Source::Salvage);
-        let bindings =
-            Vec::from_iter(salvaged.filter_map(|write| self.enrolments.restore_owner(&self.producers, write)));
-        let offered = bindings.into_iter().flatten().chain(writes).map(|admitted| OfferedWrite::new(admitted, true));
+        let enrolments =
+            Vec::from_iter(salvaged.flat_map(|write| self.enrolments.restore_owner(write, self.format_level)));
+        let offered = enrolments.into_iter().chain(writes).map(|mut admitted| {
+            admitted.restrict_to_level(self.format_level);
+            OfferedWrite::new(admitted, true)
+        });
         self.queues.push_writes(source, offered);
     }
 
     /// Queues again the apparent duplicates that the record store does not have.
-    pub fn fill_gaps(&mut self, source: Source, writes: Vec<AdmittedWrite>) {
+    pub fn fill_gaps(&mut self, source: Source, mut writes: Vec<OfferedWrite>) {
         if self.may_have_gaps {
-            writes.iter().for_each(|admitted| self.producers.record_gap(admitted.write.id));
-            self.push_recovered(source, writes);
-        } else if let Some(admitted) = writes.first() {
+            for offered in &mut writes {
+                self.producers.record_gap(offered.admitted.write.id);
+                (offered.is_predecessor_waived, offered.is_granted) = (true, false);
+            }
+            self.queues.push_writes(source, writes);
+        } else if let Some(OfferedWrite { admitted, .. }) = writes.first() {
             tracing::error!(write_id = %admitted.write.id, "the record store lacks a write that the log has passed");
         }
     }
 
-    /// Resumes the write that waits to learn which erasures its author knew of.
+    /// Records the answer to [`pallas_wire::client_message::ClientReply::AskKnownErasures`].
     pub fn record_known_erasures(&mut self, connection: ConnectionId, write_id: WriteId, knowledge: Option<Knowledge>) {
-        self.erasures.record_answer(connection, write_id, knowledge);
+        if write_id.producer == NEXT_WRITE_PRODUCER {
+            return self.erasures.record_confirmation(connection, knowledge);
+        }
+        self.legacy_devices.record_known_marker(connection, write_id, knowledge);
         self.queues.schedule_turn(Source::Device(connection));
     }
 
-    pub fn record_untagged_producers(&mut self, connection: ConnectionId, device: &str, list: &UntaggedProducers) {
-        if let Some(write) = self.upgraded_stores.record_answer(connection, device, list) {
-            self.push_recovered(Source::Annotation, vec![write]);
+    pub fn record_untagged_producers(&mut self, connection: ConnectionId, device: &str, list: UntaggedProducers) {
+        if let Some(write) = self.legacy_devices.record_untagged_producers(connection, device, list) {
+            self.queue_prerequisite(write);
         }
+        self.queues.schedule_turn(Source::Device(connection));
     }
 
     /// Queues the preconditions of the informed writes of `selection`, and returns whether there were any.
@@ -242,7 +219,7 @@ impl Admission {
         self.bundler.sources.remove(&Source::Device(connection));
         self.erasures.remove_connection(connection);
         self.informed_outboxes.remove_connection(connection);
-        self.upgraded_stores.remove_connection(connection);
+        self.legacy_devices.remove_connection(connection);
         self.waiting.remove(&Source::Device(connection));
         if let Some(large) = &mut self.large_write {
             large.offer.take_if(|(source, _)| *source == Source::Device(connection));
@@ -319,9 +296,9 @@ impl Admission {
             if !is_in_order
                 || waits_for_bundle
                 || self.large_write.as_ref().is_some_and(waits_for)
-                || !self.producers.contains(write.id) && self.erasures.await_answer(source, write)
+                || !offered.has_prerequisites_in(&self.producers)
                 || !self.producers.contains(write.id)
-                    && self.upgraded_stores.await_list(source, offered, &self.producers)
+                    && self.legacy_devices.await_answers(source, offered, &self.erasures, &self.producers)
             {
                 return false;
             }
@@ -343,7 +320,7 @@ impl Admission {
         allowance: &mut Allowance,
     ) {
         let id = offered.admitted.write.id;
-        if self.upgraded_stores.queued_lists.remove(&id) {
+        if self.queued_prerequisites.remove(&id) {
             self.queues.schedule_all();
         }
         let is_duplicate = self.producers.contains(id) && !Mutation::NoDeduplication.is_enabled();
@@ -352,7 +329,7 @@ impl Admission {
             self.release_grant(source, &offered);
             match self.receipt_sources.get_mut(&id) {
                 Some(sources) => sources.push(source),
-                None => selection.duplicates.entry(source).or_default().push(offered.admitted),
+                None => selection.duplicates.entry(source).or_default().push(offered),
             }
             return;
         }
@@ -372,6 +349,7 @@ impl Admission {
             offered.chunk_data = offered.chunk_data.map(|_| encode_large_write(&offered.admitted));
         }
         self.shared_tags.mark_write(source, &mut offered);
+        self.legacy_devices.complete_write(source, &mut offered);
         self.apply_erasures(source, &mut offered);
         if self.may_have_gaps && matches!(source, Source::Device(_)) {
             self.failed_edits.record_write(&offered.admitted.write);
@@ -391,7 +369,7 @@ impl Admission {
 
     fn apply_erasures(&mut self, source: Source, offered: &mut OfferedWrite) {
         let granted_bytes = offered.chunk_data.as_ref().map(|_| offered.admitted.write.size_bytes());
-        if self.erasures.filter_write(source, &mut offered.admitted)
+        if self.erasures.filter_write(source, &mut offered.admitted, offered.knowledge)
             && let Some(granted_bytes) = granted_bytes
         {
             // The checks that keep two chunked writes apart go by size, also if this one is queued again.
@@ -431,20 +409,11 @@ impl Admission {
     }
 }
 
-fn is_within_limits(write: &Write) -> bool {
-    write.changes.len() <= MAX_BATCH_CHANGES
-        && write.changes.iter().map(|change| change.value.len()).sum::<usize>() <= MAX_WRITE_BYTES
-        && write.changes.iter().all(|change| validate_key(&change.key).is_ok())
-}
-
 #[cfg(test)]
 mod tests {
-    use pallas_codec::entry::{LogEntry, Operation, Outcome, ProducerId, RecordKey, WritePosition};
-    use pallas_model::record::append_writes;
+    use pallas_codec::entry::{Operation, Outcome, ProducerId, RecordKey, WritePosition};
     use pallas_wire::erasure::{BranchPosition, ErasureMarker, ErasureReason, InformedWrites};
-    use pallas_wire::identity::Role;
-    use pallas_wire::time::Instant;
-    use pallas_wire::write::Change;
+    use pallas_wire::write::{Change, Write};
 
     use super::*;
 
@@ -517,76 +486,5 @@ mod tests {
 
         let selection = admission.select_batch(10_000, true, Allowance::create_unlimited());
         assert_eq!(selection.writes, [informed, uninformed, list]);
-    }
-
-    fn offer_write(admission: &mut Admission, connection: u64, producer: ProducerId, value_size: usize) {
-        let key = RecordKey { collection: "patients".into(), id: "1".into() };
-        let value = format!(r#"{{"{connection}":"{}"}}"#, "x".repeat(value_size));
-        let put = Change { read_version: Some(WritePosition(0)), ..Change::new(key, Operation::Put, value) };
-        let write = Write { id: WriteId { producer, sequence: 1 }, ..create_write(0, vec![put]).write };
-        let peer = Peer::new(Default::default(), "tablet", Role::Device);
-        admission.push_offer(ConnectionId(connection), &peer, vec![write], false, true, FormatLevel::V0_4).unwrap();
-    }
-
-    fn log_batches(admission: &mut Admission, log: &mut Vec<LogEntry>, batch_count: usize) {
-        for _ in 0..batch_count {
-            let selection = admission.select_batch(10, true, Allowance::create_unlimited());
-            append_writes(log, &[selection.chunked_writes, selection.writes].concat());
-        }
-    }
-
-    #[test]
-    fn a_write_that_waits_when_a_copy_of_its_store_first_writes_hides_no_overwrite() {
-        let producers = [1, 2].map(|byte| ProducerId([byte; 12]).with_store_tag([7; 3]).with_first_index(0));
-        for (value_size, is_bundled, batch_count) in [(20_000, false, 0), (20_000, true, 0), (100_000, false, 1)] {
-            let (mut admission, mut log) = (Admission::new(&[], ErasureIndex::default(), false), Vec::new());
-            offer_write(&mut admission, 1, producers[0], value_size);
-            if is_bundled {
-                admission.bundle_writes(Instant::default(), Source::Device(ConnectionId(1)), 1);
-                admission.bundler.close_due_bundle(Instant::default(), false).unwrap();
-                admission.bundler.on_encoded(1, vec![0; 20].into());
-                admission.start_bundle();
-            }
-            log_batches(&mut admission, &mut log, batch_count);
-
-            offer_write(&mut admission, 2, producers[1], 0);
-            log_batches(&mut admission, &mut log, 100);
-
-            let outcomes = Vec::from_iter(log.iter().map(|entry| entry.outcome));
-            assert_eq!(outcomes, [Outcome::Applied, Outcome::Overwrote], "{value_size} bytes, bundled: {is_bundled}");
-        }
-    }
-
-    #[test]
-    fn the_first_tagged_write_of_an_upgraded_store_follows_the_list_of_its_producers() {
-        let (mut admission, mut log) = (Admission::new(&[], ErasureIndex::default(), false), Vec::new());
-        let (connection, store_tag) = (ConnectionId(1), [1; 3]);
-        offer_write(&mut admission, 1, ProducerId([1; 12]), 0);
-        offer_write(&mut admission, 1, ProducerId([2; 12]).with_store_tag(store_tag), 0);
-        log_batches(&mut admission, &mut log, 2);
-        assert_eq!((log.len(), &admission.upgraded_stores.pending_queries[..]), (1, &[(connection, store_tag)][..]));
-
-        let list = UntaggedProducers { store_tag, earlier_tags: Vec::new(), is_complete: true };
-        admission.record_untagged_producers(connection, "tablet", &list);
-        log_batches(&mut admission, &mut log, 1);
-
-        assert_eq!((log.len(), &log[1].key), (3, &UntaggedProducers::create_key(store_tag, "tablet")));
-    }
-
-    #[test]
-    fn the_limits_of_a_write_are_exact() {
-        for (change_count, id_size, value_size, expected) in [
-            (MAX_BATCH_CHANGES, 512, 0, true),
-            (MAX_BATCH_CHANGES + 1, 1, 0, false),
-            (1, 513, 0, false),
-            (1, 0, 0, false),
-            (2, 1, MAX_WRITE_BYTES / 2, true),
-            (2, 1, MAX_WRITE_BYTES / 2 + 1, false),
-        ] {
-            let key = RecordKey { collection: "stock".into(), id: "a".repeat(id_size) };
-            let changes = vec![Change::new(key, Operation::Put, vec![0; value_size]); change_count];
-            let id = WriteId { producer: Default::default(), sequence: 1 };
-            assert_eq!(is_within_limits(&Write { id, previous_producer_write: None, time_ms: 0, changes }), expected);
-        }
     }
 }

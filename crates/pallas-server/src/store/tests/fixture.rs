@@ -57,6 +57,10 @@ impl LogReader for Fixture {
         self.log.find_conflict(position)
     }
 
+    fn list_descriptor_keys(&self, prefix: &str) -> Result<std::collections::BTreeSet<RecordKey>, Self::Error> {
+        self.log.list_descriptor_keys(prefix)
+    }
+
     fn find_last_untagged_opening(&self, store_tag: [u8; 3]) -> Result<Option<(WriteId, WritePosition)>, Self::Error> {
         self.log.find_last_untagged_opening(store_tag)
     }

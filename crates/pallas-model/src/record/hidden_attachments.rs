@@ -1,0 +1,56 @@
+//! Decides whether the deletion of a record hides an attachment that its author had not seen.
+
+use std::collections::BTreeMap;
+
+use pallas_codec::entry::{Operation, RecordKey};
+use pallas_wire::attachment::create_descriptor_prefix;
+use pallas_wire::collection::{ATTACHMENT_COLLECTION, is_reserved_collection};
+use pallas_wire::write::{AdmittedWrite, Change, Rules};
+
+use super::get_prefix_end;
+use super::log_reader::LogReader;
+use super::open_record::OpenRecord;
+use super::provenance::Reader;
+use super::replay::RecordReplay;
+use super::untagged_producers::InheritedWrites;
+
+/// Returns whether `change`, the last of its record in `admitted`, is a deletion whose author states what it has seen.
+pub(super) fn is_checked_deletion(admitted: &AdmittedWrite, change: &Change) -> bool {
+    admitted.authorization.rules >= Rules::V0_5
+        && admitted.context.is_some()
+        && change.operation == Operation::Delete
+        && change.if_version.or(change.read_version).is_some()
+        && !is_reserved_collection(&change.key.collection)
+}
+
+/// Returns whether the record under `key` has an attachment of another author than that of `admitted`, in a version that
+/// its context does not name. `open_records` supersede the states in `log`.
+pub(super) fn has_unseen_attachment<L: LogReader + ?Sized>(
+    log: &L,
+    open_records: &BTreeMap<RecordKey, OpenRecord>,
+    admitted: &AdmittedWrite,
+    key: &RecordKey,
+) -> Result<bool, L::Error> {
+    let prefix = create_descriptor_prefix(&key.collection, &key.id);
+    let [start, end] =
+        [prefix.clone(), get_prefix_end(&prefix)].map(|id| RecordKey { collection: ATTACHMENT_COLLECTION.into(), id });
+    let mut descriptor_keys = log.list_descriptor_keys(&prefix)?;
+    descriptor_keys.extend(open_records.range(start..end).map(|(key, _)| key.clone()));
+    let inherited = InheritedWrites::default();
+    let is_unseen = |RecordReplay { document, provenance }: &RecordReplay| {
+        let version = provenance.writes.get_last_position();
+        document.is_some()
+            && provenance.writes.has_unseen_write(Reader::new(admitted, &inherited))
+            && admitted.context.as_ref().is_none_or(|context| !context.seen_attachments.contains(&version))
+    };
+    for key in descriptor_keys {
+        let is_hidden = match open_records.get(&key) {
+            Some(record) => is_unseen(record.get_replay()),
+            None => is_unseen(&RecordReplay::new(log.read_key_state(&key, log.get_last_position())?)),
+        };
+        if is_hidden {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
