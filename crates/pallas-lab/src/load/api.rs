@@ -90,8 +90,8 @@ pub async fn fetch_page<T>(
 pub(super) async fn list_records(site: &Site, device: &Device, path: String, query: ListQuery) -> Option<RecordPage> {
     let sent_us = site.recorder.get_time_us();
     let response = site.send_request(&device.node, &Request::new_get(path, REQUEST_TIMEOUT)).await.ok()?;
-    // A subscription may be missing from a replaced store, or lack space.
-    if matches!((response.status, &query), (503, _) | (404 | 507, ListQuery::Subscription { .. })) {
+    // A subscription may be missing from a replaced store.
+    if matches!((response.status, &query), (503 | 507, _) | (404, ListQuery::Subscription { .. })) {
         return None;
     }
     let page = site.parse_response(&device.node, &response, |_, body| RecordPage::parse(body))?;

@@ -23,6 +23,11 @@ fn get_item_payload(item: &LogItem) -> Payload<'_> {
     (&item.device, item.key.as_ref(), item.op, item.value)
 }
 
+/// A server erases abandoned uploads by itself. If it erases a requested write, that write's own entry shows it.
+fn is_erasure_marker(item: &LogItem) -> bool {
+    item.device == "server" && item.key.as_ref().is_some_and(|key| key.collection == "_erasures")
+}
+
 /// A response with the state `saved`.
 pub struct Receipt {
     pub received: Timestamp,
@@ -158,6 +163,7 @@ impl<'a> Writes<'a> {
                 Some(index) => self.assign_item(index, item, observations),
                 // The placeholder of an unanswered request has no payload to match. `LossExplained` judges it.
                 None if item.outcome == Outcome::Lost => {}
+                None if is_erasure_marker(item) => {}
                 None => observations.add(Check::LoggedWriteRequested, false, || {
                     format!("no accepted or unanswered request matches {item:?}")
                 }),

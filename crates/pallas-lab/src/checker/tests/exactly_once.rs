@@ -139,6 +139,19 @@ fn saved_write_whose_position_has_an_unlisted_entry_is_caught() {
 }
 
 #[test]
+fn only_an_erasure_marker_of_the_server_needs_no_request() {
+    for (device, collection, is_correct) in
+        [("server", "_erasures", true), ("server", "c", false), ("a", "_erasures", false)]
+    {
+        let mut script = Script::new();
+        script.save_write("a", Put, "x", 1);
+        let key = Some(crate::workload::Key { collection: collection.into(), id: "marker".into() });
+        script.log.push(LogItem { position: 2, write_id: None, device: device.into(), key, ..script.log[0].clone() });
+        script.assert_violations(if is_correct { &[] } else { &[Check::LoggedWriteRequested] });
+    }
+}
+
+#[test]
 fn outcome_must_equal_the_models() {
     for (op, id, outcome, is_correct) in [
         (Patch, "missing", Outcome::Conflict, true),
