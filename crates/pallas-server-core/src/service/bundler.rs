@@ -22,6 +22,11 @@ const MIN_QUEUED_BYTES: usize = 512 << 10;
 /// A change counts as at least this size, because applying a bundle delays the writes after it.
 pub const MIN_CHANGE_BYTES: usize = 1 << 10;
 
+/// Returns what `write` adds to the size of a bundle.
+pub fn measure_bundled_bytes(write: &Write) -> usize {
+    write.size_bytes().max(write.position_count() as usize * MIN_CHANGE_BYTES)
+}
+
 #[derive(Debug, Default)]
 struct Bundle {
     writes: Vec<(Source, OfferedWrite)>,
@@ -77,7 +82,7 @@ impl Bundler {
         let write = &offered.admitted.write;
         self.bundled.insert(write.id);
         self.sources.insert(source);
-        bundle.raw_bytes += write.size_bytes().max(write.position_count() as usize * MIN_CHANGE_BYTES);
+        bundle.raw_bytes += measure_bundled_bytes(write);
         bundle.writes.push((source, offered));
         self.bundles.push_back(bundle);
     }

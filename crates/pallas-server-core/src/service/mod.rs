@@ -25,6 +25,7 @@ mod shared_tags;
 mod space_budget;
 mod system_records;
 mod tail_space;
+mod unsealed_log;
 mod upload_turns;
 mod uploads;
 
@@ -46,7 +47,7 @@ use pallas_wire::time::Instant;
 use pallas_wire::write::{AdmittedWrite, Receipt};
 
 use self::admission::{Admission, Offer, Selection};
-use self::allowance::Allowance;
+use self::allowance::{Allowance, Demand};
 use self::congestion::CongestionControl;
 pub(crate) use self::credit::INITIAL_CREDIT_BYTES;
 use self::enrolment::Enrolments;
@@ -55,10 +56,12 @@ pub use self::offer_queue::OfferedWrite;
 use self::reads::Reads;
 use self::salvage::Salvage;
 use self::space_budget::SpaceBudget;
+use self::unsealed_log::{UnsealedLog, measure_record_bytes};
 use self::upload_turns::{Upload, UploadTurns};
 use crate::context::Context;
 use crate::effect::LookupPurpose;
 use crate::effect::Source;
+use crate::link::{Class, Flow};
 use crate::membership::roster::Roster;
 use crate::merge_policy;
 use crate::tail::{Batch, LogBuilder, LoggedBatch, RecoveredTail, Replicator};
@@ -73,9 +76,6 @@ const BUNDLE_ROUND_INTERVAL: Duration = Duration::from_millis(100);
 /// Admission waits while the record store is this many batches behind.
 const MAX_UNAPPLIED_BATCHES: usize = 64;
 
-/// Admission waits while sealing is this far behind, which bounds the memory of the server and of its successor.
-const MAX_UNSEALED_BYTES: u64 = 640 << 20;
-
 /// At the start of service, backlogs wait this long for each device, whose first write and reads go ahead.
 const STARTUP_AIRTIME_PER_DEVICE: Duration = Duration::from_micros(4_500);
 /// A slow device counts as its relative cost to this power, because a channel access costs the same at any rate.
@@ -87,6 +87,7 @@ const MAX_STARTUP_DURATION: Duration = Duration::from_secs(8);
 struct UnappliedBatch {
     end: LogPoint,
     raw_bytes: u64,
+    record_bytes: u64,
     is_sealable: bool,
 }
 
@@ -109,11 +110,7 @@ pub(crate) struct Service {
     /// The batches with the chunks of the last large write that ran out of space. A seal may fall between them.
     abandoned_chunks: Range<BatchPosition>,
     unapplied: VecDeque<UnappliedBatch>,
-    /// The raw bytes applied since the last point at which the log can be sealed.
-    unreported_bytes: u64,
-    /// The sealable points above the sealed position, each with the raw bytes since the one before.
-    unsealed: VecDeque<(WritePosition, u64)>,
-    unsealed_bytes: u64,
+    unsealed: UnsealedLog,
     /// When the next round starts, if there is work for it.
     next_round_time: Option<Instant>,
     /// During a drain or an overload, no round starts earlier.
@@ -133,7 +130,11 @@ impl Service {
         enrolments: &[Enrolment],
     ) -> Self {
         let mut budget = SpaceBudget::default();
-        tail.batches.iter().for_each(|batch| budget.record_batch(batch));
+        let mut unsealed = UnsealedLog::default();
+        for batch in &tail.batches {
+            budget.record_batch(batch);
+            unsealed.record_applied(0, measure_record_bytes(&batch.writes));
+        }
         let base_cost = context.link.costs.base_cost();
         let costs = context.sessions.keys().map(|&connection| context.get_link_cost(connection).max(base_cost));
         let device_weight = costs.map(|cost| cost.get_ratio(base_cost).powf(STARTUP_COST_EXPONENT)).sum();
@@ -155,9 +156,7 @@ impl Service {
             first_chunk_position: BatchPosition::default(),
             abandoned_chunks: Range::default(),
             unapplied: VecDeque::new(),
-            unreported_bytes: 0,
-            unsealed: VecDeque::new(),
-            unsealed_bytes: 0,
+            unsealed,
             next_round_time: None,
             earliest_round_time: context.now,
             last_progress_at: context.now,
@@ -323,8 +322,27 @@ impl Service {
             self.last_progress_at = context.now;
         }
         self.update_drain_state(context, replicator);
+        self.expedite_seal(context);
         self.turns.cancel_late_turns(context);
         self.salvage.on_tick(context, roster, &mut self.admission);
+    }
+
+    /// Keeps the seals of a drain going, and gives a seal the class of the most urgent work that waits for it.
+    fn expedite_seal(&mut self, context: &mut Context) {
+        let bundle_bytes = context.config.archive.bundle_raw_bytes;
+        let has_backlogs = self.is_draining || self.turns.has_waiting_uploads();
+        if has_backlogs && self.unsealed.take_seal_request(bundle_bytes) {
+            context.archive.request_seal(context.now, &mut context.presence, &mut context.link);
+        }
+        // Backlogs would have to wait for a full seal before it ends, unless it has their class from its start.
+        let delays_backlogs = has_backlogs && self.unsealed.has_full_seal(bundle_bytes);
+        let delays_records = !self.unsealed.admits_records() && self.admission.has_offers();
+        let get_class = |demand: &Demand| if demand.is_bulk() { Class::Attachment } else { Class::Interactive };
+        let classes = self.admission.waiting.values().map(get_class);
+        let classes = classes.chain(delays_backlogs.then_some(Class::Backlog));
+        if let Some(class) = classes.chain(delays_records.then_some(Class::Interactive)).min() {
+            context.link.inherit_class(context.now, Flow::Seal, class);
+        }
     }
 
     pub fn update_space(&mut self, context: &mut Context, roster: &Roster, replicator: &mut Replicator) {
@@ -348,7 +366,7 @@ impl Service {
 
     fn compute_allowance(&self, context: &Context, replicator: &Replicator) -> Allowance {
         let mut allowance = self.budget.compute_allowance(context, replicator);
-        if self.unsealed_bytes >= MAX_UNSEALED_BYTES / 2 {
+        if !self.unsealed.admits_bulk_writes() {
             allowance.exclude_bulk();
         }
         allowance
@@ -395,7 +413,7 @@ impl Service {
     }
 
     fn admits_offers(&self, context: &Context) -> bool {
-        !context.archive.is_holding_admission() && self.unsealed_bytes < MAX_UNSEALED_BYTES
+        !context.archive.is_holding_admission() && self.unsealed.admits_records()
     }
 
     fn can_create_batch(&self, context: &Context, replicator: &Replicator) -> bool {
@@ -480,7 +498,8 @@ impl Service {
             self.last_progress_at = context.now;
             return;
         }
-        self.unapplied.push_back(UnappliedBatch { end, raw_bytes: measure_raw_bytes(&writes), is_sealable });
+        let (raw_bytes, record_bytes) = (measure_raw_bytes(&writes), measure_record_bytes(&writes));
+        self.unapplied.push_back(UnappliedBatch { end, raw_bytes, record_bytes, is_sealable });
         let position_count: u64 = writes.iter().map(|admitted| admitted.write.position_count()).sum();
         let effect = StoreEffect::Apply { first_position: WritePosition(end.write.0 - position_count + 1), writes };
         context.emit_effect(Effect::Store { epoch: roster.epoch(), effect });
@@ -493,7 +512,7 @@ impl Service {
         roster: &Roster,
         receipts: Vec<Receipt>,
     ) -> Option<WritePosition> {
-        let UnappliedBatch { end, raw_bytes, is_sealable } = self.unapplied.pop_front()?;
+        let UnappliedBatch { end, raw_bytes, record_bytes, is_sealable } = self.unapplied.pop_front()?;
         self.last_progress_at = context.now;
         self.salvage.record_receipts(context, &receipts);
         if self.admission.erasures.record_receipts(&receipts) {
@@ -508,26 +527,22 @@ impl Service {
         for (connection, receipts) in self.admission.route_receipts(receipts) {
             self.send_receipts(context, roster, connection, receipts);
         }
+        self.unsealed.record_applied(raw_bytes, record_bytes);
         if is_sealable {
-            self.record_sealable(context, end, raw_bytes);
-        } else {
-            self.unreported_bytes += raw_bytes;
+            self.record_sealable(context, end, 0);
         }
         Some(end.write)
     }
 
     /// Tells the archive that it may seal up to `end`, which adds `raw_bytes` to the record store.
     pub fn record_sealable(&mut self, context: &mut Context, end: LogPoint, raw_bytes: u64) {
-        let raw_bytes = raw_bytes + std::mem::take(&mut self.unreported_bytes);
-        self.unsealed.push_back((end.write, raw_bytes));
-        self.unsealed_bytes += raw_bytes;
+        self.unsealed.record_applied(raw_bytes, 0);
+        let raw_bytes = self.unsealed.record_sealable(end.write);
         context.archive.on_saved(context.now, &mut context.presence, &mut context.link, end, raw_bytes);
     }
 
     pub fn on_sealed(&mut self, sealed: LogPoint) {
-        while let Some((_, raw_bytes)) = self.unsealed.pop_front_if(|(position, _)| *position <= sealed.write) {
-            self.unsealed_bytes -= raw_bytes;
-        }
+        self.unsealed.record_sealed(sealed.write);
         self.budget.on_sealed(sealed.batch);
         // A bulk load appends writes without batches, while admission is held.
         if sealed.write > self.log.end().write {

@@ -9,7 +9,6 @@ use pallas_wire::airtime::LONG_SAMPLE_BYTES;
 use pallas_wire::ids::ConnectionId;
 use pallas_wire::status::BacklogStatus;
 use pallas_wire::time::Instant;
-use pallas_wire::write::Write;
 
 use crate::context::Context;
 use crate::link::{Class, Flow, Transfer, TurnId};
@@ -74,9 +73,8 @@ pub struct UploadTurns {
     order: BTreeSet<(Duration, UploadId)>,
     virtual_time: Duration,
     running: BTreeMap<UploadId, RunningTurn>,
-    /// The smoothed size of a write after compression, and before.
+    /// The smoothed size of a write after compression.
     bytes_per_write: u64,
-    pub raw_bytes_per_write: u64,
     /// From this time, the next turn leaves enough of the link to other traffic.
     next_turn_time: Instant,
     pub next_deadline: Option<Instant>,
@@ -92,7 +90,6 @@ impl UploadTurns {
             virtual_time: Duration::ZERO,
             running: BTreeMap::new(),
             bytes_per_write: INITIAL_BYTES_PER_WRITE,
-            raw_bytes_per_write: INITIAL_BYTES_PER_WRITE,
             next_turn_time: Instant::default(),
             next_deadline: None,
             was_blocked: false,
@@ -201,12 +198,9 @@ impl UploadTurns {
         self.next_turn_time = self.next_turn_time + airtime.saturating_sub(turn.airtime).mul_f64(turn_period);
     }
 
-    pub fn record_turn_size<'a>(&mut self, writes: impl Iterator<Item = &'a Write>, byte_count: usize) {
-        let sizes = Vec::from_iter(writes.map(Write::size_bytes));
-        if let Some(bytes_per_write) = byte_count.checked_div(sizes.len()) {
+    pub fn record_turn_size(&mut self, write_count: usize, byte_count: usize) {
+        if let Some(bytes_per_write) = byte_count.checked_div(write_count) {
             self.bytes_per_write = (3 * self.bytes_per_write + bytes_per_write as u64) / 4;
-            let raw_bytes_per_write = sizes.iter().sum::<usize>() / sizes.len();
-            self.raw_bytes_per_write = (15 * self.raw_bytes_per_write + raw_bytes_per_write as u64) / 16;
         }
     }
 

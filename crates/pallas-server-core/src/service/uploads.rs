@@ -8,10 +8,10 @@ use pallas_wire::ids::ConnectionId;
 use pallas_wire::status::BacklogStatus;
 use pallas_wire::write::{Receipt, Write};
 
+use super::Service;
 use super::admission::{InvalidOffer, Offer};
 use super::bundler::MIN_CHANGE_BYTES;
 use super::upload_turns::{Upload, UploadKind};
-use super::{MAX_UNSEALED_BYTES, Service};
 use crate::Effect;
 use crate::context::Context;
 use crate::effect::Source;
@@ -47,9 +47,7 @@ impl Service {
         self.is_draining = write_count as usize * MIN_CHANGE_BYTES >= min_bytes
             && self.has_drain_space
             && context.now - self.last_progress_at < MAX_DRAIN_STALL;
-        // A seal and the release of the outboxes would slow a drain that can finish without them.
-        let final_bytes = self.unsealed_bytes + write_count * self.turns.raw_bytes_per_write;
-        if self.is_draining && final_bytes < MAX_UNSEALED_BYTES {
+        if self.is_draining {
             context.archive.defer_early_seal(context.now + SEAL_DELAY);
         }
     }
@@ -83,7 +81,7 @@ impl Service {
     ) {
         self.turns.charge_excess(context, connection, compressed_bytes, self.congestion.get_turn_period());
         self.turns.finish_turn(context, connection, UploadKind::Backlog);
-        self.turns.record_turn_size(offer.iter().flat_map(Offer::iter_writes), compressed_bytes);
+        self.turns.record_turn_size(offer.as_ref().map_or(0, |offer| offer.envelopes.len()), compressed_bytes);
         if remaining_write_count > 0 {
             self.turns.push_upload(context, connection, Upload::Backlog { write_count: remaining_write_count });
         }
@@ -129,6 +127,7 @@ impl Service {
         // A bulk write that waits for space delays only its own device (rule B2).
         let can_advance = |source| self.admission.waiting.get(&source).is_none_or(|demand| !demand.is_bulk());
         let has_capacity = !self.is_in_startup_period(context.now)
+            && self.unsealed.admits_backlogs(context.config.archive.bundle_raw_bytes)
             && bundler.sum_encoded_bytes() < MAX_WAITING_ENCODED_BYTES
             && bundler.sum_raw_bytes() + queues.sum_granted_bytes(can_advance)
                 < MAX_WAITING_BUNDLES * context.config.archive.bundle_raw_bytes;

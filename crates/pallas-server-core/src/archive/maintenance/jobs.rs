@@ -15,7 +15,7 @@ use super::spreading::is_link_idle;
 use crate::archive::context::Context;
 use crate::archive::effect::{JobId, Work, Workspace};
 use crate::archive::manifest::Manifest;
-use crate::archive::placement::{Layout, Lifetime, Placement, Placer, Redundancy};
+use crate::archive::placement::{Layout, Lifetime, Placement, Placer, Redundancy, Width};
 use crate::archive::space::SpaceUse;
 use crate::archive::status::{JobKind, JobStatus};
 
@@ -214,7 +214,14 @@ impl Jobs {
         let Some(stripes) = stripes else { return BuildOutcome::NoSpace };
         let is_spreading =
             is_spreading || kind == JobKind::Merge && incoming_bytes <= MAX_SPREAD_SEAL_BYTES && is_link_idle(context);
-        let placement = Placement { job: id, kind, space_use, redundancy, is_spreading, stripes };
+        let width = if kind == JobKind::Seal && context.now < context.state.early_seal_time {
+            Width::Required
+        } else if is_spreading {
+            Width::Spread
+        } else {
+            Width::Full
+        };
+        let placement = Placement { job: id, kind, space_use, redundancy, width, stripes };
         if kind == JobKind::Import {
             self.deferred_placement = Some(placement);
             return BuildOutcome::Deferred(redundancy);

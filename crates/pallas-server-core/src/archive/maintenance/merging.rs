@@ -30,6 +30,8 @@ const STAGING_LIMIT_SLOTS: u32 = 168;
 const BUSY_SPREAD_TIMEOUT_DIVISOR: u32 = 6;
 const LARGE_SPREAD_TIMEOUT_SLOTS: u32 = 48;
 const MAX_SMALL_INPUT_BYTES: u64 = 1 << 20;
+/// Merges leave the link and the cores to a drain, unless it has added so many segments that reads become slow.
+const MAX_DRAIN_SEGMENT_COUNT: usize = 64;
 
 pub(super) struct Merger {
     /// When each staged segment was staged, by its first position.
@@ -59,6 +61,9 @@ impl Merger {
         excluded_positions: &BTreeSet<WritePosition>,
     ) {
         if !self.is_check_due || context.now < self.paused_until || !jobs.may_start(context, JobKind::Merge) {
+            return;
+        }
+        if manifest.segments.len() < MAX_DRAIN_SEGMENT_COUNT && !context.is_due(context.state.early_seal_time) {
             return;
         }
         self.is_check_due = false;

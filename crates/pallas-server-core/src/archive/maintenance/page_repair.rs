@@ -13,7 +13,7 @@ use super::jobs::{Jobs, Purpose};
 use crate::archive::context::Context;
 use crate::archive::effect::JobId;
 use crate::archive::manifest::{Manifest, Segment};
-use crate::archive::placement::{Placement, Planner, Redundancy};
+use crate::archive::placement::{Placement, Planner, Redundancy, Width};
 use crate::archive::space::SpaceUse;
 use crate::archive::status::JobKind;
 use crate::membership::presence::Presence;
@@ -55,6 +55,6 @@ pub(super) fn start_page_repair(
     let job = (!pages.is_empty()).then(|| jobs.create_job(context, Purpose::Repair { originals }))?;
     // `JobKind::Manifest` keeps the placement from queueing behind a running repair.
     let (kind, stripes) = (JobKind::Manifest, pages.into_iter().map(|page| Stripe::clone(page)).collect());
-    jobs.placer.start_placement(Placement { job, kind, space_use, redundancy, is_spreading: false, stripes });
+    jobs.placer.start_placement(Placement { job, kind, space_use, redundancy, width: Width::Full, stripes });
     Some(job)
 }

@@ -66,7 +66,8 @@ impl Repairer {
         let mut selected = Vec::new();
         let mut job_bytes = 0;
         for stripe in candidates {
-            let is_within_budget = self.available_seconds > 0.0 || planner.is_at_risk(stripe);
+            let is_within_budget = self.available_seconds > 0.0 && context.now >= context.state.early_seal_time
+                || planner.is_at_risk(stripe);
             if job_bytes >= MAX_JOB_BYTES || !is_within_budget {
                 break;
             }
@@ -87,9 +88,9 @@ pub(super) fn start_repair_job(context: &mut Context, jobs: &mut Jobs, planner: 
     if !originals.is_empty() {
         let stripes = originals.values().map(|stripe| Stripe::clone(stripe)).collect();
         let job = jobs.create_job(context, Purpose::Repair { originals });
-        let Planner { redundancy, is_spreading, .. } = *planner;
+        let Planner { redundancy, width, .. } = *planner;
         let (kind, space_use) = (JobKind::Repair, SpaceUse::Record);
-        jobs.placer.start_placement(Placement { job, kind, space_use, redundancy, is_spreading, stripes });
+        jobs.placer.start_placement(Placement { job, kind, space_use, redundancy, width, stripes });
     }
 }
 

@@ -10,7 +10,7 @@ use super::repair::{MAX_JOB_BYTES, start_repair_job};
 use crate::archive::airtime::estimate_placement_airtime;
 use crate::archive::context::Context;
 use crate::archive::manifest::Manifest;
-use crate::archive::placement::Planner;
+use crate::archive::placement::{Planner, Width};
 use crate::archive::space::SpaceUse;
 
 /// The link is idle while the raw bytes of new writes would take less of its time: a third of a site's peak load.
@@ -36,7 +36,7 @@ pub(super) fn start_spreading(
     if !planner.layout.spreads_any_stripe() || !is_link_idle(context) {
         return false;
     }
-    planner.is_spreading = true;
+    planner.width = Width::Spread;
     let staged = manifest.list_staged_stripes();
     let mut stripes = Vec::from_iter(
         manifest.iter_stripes().filter(|stripe| is_local(stripe.hash()) && planner.can_spread_now(stripe)),

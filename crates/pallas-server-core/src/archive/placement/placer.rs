@@ -10,7 +10,7 @@ use pallas_wire::ids::Epoch;
 use pallas_wire::stripe::{FragmentId, FragmentLocation, HolderId, Stamp, Stripe};
 use pallas_wire::time::Instant;
 
-use super::planner::Planner;
+use super::planner::{Planner, Width};
 use crate::archive::context::Context;
 use crate::archive::effect::{JobId, Work, Workspace};
 use crate::archive::manifest::Manifest;
@@ -36,7 +36,7 @@ pub struct Placement {
     pub kind: JobKind,
     pub space_use: SpaceUse,
     pub redundancy: Redundancy,
-    pub is_spreading: bool,
+    pub width: Width,
     pub stripes: Vec<Stripe>,
 }
 
@@ -81,7 +81,7 @@ struct ActiveStripe {
 struct Targets {
     space_use: SpaceUse,
     redundancy: Redundancy,
-    is_spreading: bool,
+    width: Width,
 }
 
 struct JobState {
@@ -113,12 +113,9 @@ impl Placer {
         }
     }
 
-    pub fn start_placement(
-        &mut self,
-        Placement { job, kind, space_use, redundancy, is_spreading, stripes }: Placement,
-    ) {
+    pub fn start_placement(&mut self, Placement { job, kind, space_use, redundancy, width, stripes }: Placement) {
         let state = JobState {
-            targets: Targets { space_use, redundancy, is_spreading },
+            targets: Targets { space_use, redundancy, width },
             queued: stripes.into(),
             active: Vec::new(),
             finished: Vec::new(),
@@ -196,7 +193,9 @@ impl Placer {
                         round.has_failure = true;
                         continue;
                     }
-                    let flow = if kind == JobKind::Seal { Flow::Seal } else { Flow::Placement };
+                    // A seal ends only with the commit of its manifest.
+                    let flow =
+                        if matches!(kind, JobKind::Seal | JobKind::Manifest) { Flow::Seal } else { Flow::Placement };
                     let byte_count = data.len() as u64;
                     if kind == JobKind::Seal {
                         let start_time = *state.first_send_time.get_or_insert(context.now);
@@ -293,7 +292,7 @@ impl RoundStarter<'_, '_> {
 
     fn start_round(&mut self, active: &mut ActiveStripe, targets: Targets) {
         let mut planner = Planner::new(self.context, self.manifest, targets.redundancy);
-        planner.is_spreading = targets.is_spreading;
+        planner.width = targets.width;
         let encoding = planner.plan_additions(&active.stripe, targets.space_use, self.unresponsive);
         self.context.state.ledger.reserve_fragments(self.job, self.kind, &active.stripe, &encoding);
         if encoding.is_empty() || active.round_count >= MAX_ROUNDS {

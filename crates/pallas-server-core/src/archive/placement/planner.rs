@@ -27,6 +27,16 @@ pub fn get_holder_group(stripe: &Stripe) -> u8 {
     stripe.hash().0[0] % HOLDER_GROUP_COUNT
 }
 
+/// How many holders a plan gives a stripe.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Width {
+    /// Only the required holders, if the stable devices can be those and rebuild the site alone. Repair adds the others.
+    Required,
+    Full,
+    /// With the fragments that spread the stripe.
+    Spread,
+}
+
 pub(super) struct Device {
     holder: HolderId,
     is_online: bool,
@@ -62,8 +72,7 @@ impl Device {
 pub struct Planner {
     pub redundancy: Redundancy,
     pub layout: Layout,
-    /// Whether plans include the fragments that spread a stripe.
-    pub is_spreading: bool,
+    pub width: Width,
     /// In the order of their random holder ids, which form a ring.
     pub(super) devices: Vec<Device>,
     pub(super) device_indexes: FxHashMap<HolderId, usize>,
@@ -100,6 +109,10 @@ impl Allocation<'_> {
         self.devices.iter().zip(&self.counts).filter(|(device, _)| is_included(device)).map(|(_, count)| count).sum()
     }
 
+    fn count_holders(&self, is_included: DeviceFilter) -> usize {
+        self.devices.iter().zip(&self.counts).filter(|&(device, &count)| count > 0 && is_included(device)).count()
+    }
+
     /// Adds fragments evenly, at most `device_limit` a device, until the included devices have `target_count`.
     fn fill(&mut self, is_included: DeviceFilter, target_count: usize, device_limit: usize) {
         let mut count = self.count_fragments(is_included);
@@ -125,7 +138,7 @@ impl Allocation<'_> {
 
     /// Adds one fragment each to further devices, until `holder_count` have any.
     fn add_holders(&mut self, holder_count: usize) {
-        let lacking_count = holder_count.saturating_sub(self.counts.iter().filter(|&&count| count > 0).count());
+        let lacking_count = holder_count.saturating_sub(self.count_holders(|_| true));
         self.fill(|_| true, self.count_fragments(|_| true) + lacking_count, 1);
     }
 
@@ -169,7 +182,7 @@ impl Planner {
             online_mobile_count: devices.iter().filter(|device| device.is_online && !device.is_stable).count(),
             redundancy,
             layout,
-            is_spreading: false,
+            width: Width::Full,
             devices,
             device_indexes,
             present_count,
@@ -293,9 +306,19 @@ impl Planner {
         let target_count = self.layout.get_target_count(stripe);
         let (may_be_colocated, target_holder_count) = (self.may_be_colocated(), self.get_target_holder_count(stripe));
         let present_coverage = self.plan_present_coverage(stripe);
-        let (layout, max_count) = (self.is_spreading.then_some(self.layout), self.layout.get_max_count(stripe));
+        let (layout, max_count) =
+            ((self.width == Width::Spread).then_some(self.layout), self.layout.get_max_count(stripe));
+        let is_narrow = self.width == Width::Required && !may_be_colocated;
 
         let mut allocation = self.start_allocation(stripe, excluded);
+        if is_narrow {
+            let (is_stable, holder_count): (DeviceFilter, _) =
+                (|device| device.is_stable, get_safe_holder_count(data_count));
+            allocation.fill(is_stable, holder_count.max(get_stable_target(target_count)), 1);
+            if allocation.count_holders(is_stable) >= holder_count {
+                return allocation.added_holders;
+            }
+        }
         allocation.fill_class(|device| device.is_stable, get_stable_target(target_count), data_count);
         if may_be_colocated {
             let mobile_target = get_stable_target(target_count).max(data_count);
@@ -322,7 +345,7 @@ impl Planner {
             );
         }
         if let Some(layout) = layout {
-            let holder_count = allocation.counts.iter().filter(|&&count| count > 0).count();
+            let holder_count = allocation.count_holders(|_| true);
             let lacking_count =
                 layout.count_lacking_holders(stripe, allocation.count_fragments(|_| true), holder_count);
             let is_fast: DeviceFilter = |device| !device.is_slow;

@@ -270,3 +270,26 @@ fn an_imported_segment_is_not_built_while_the_local_files_are_updated() {
     }
     site.run_until(Site::is_sealed);
 }
+
+#[test]
+fn a_seal_in_a_drain_gets_only_its_required_holders_until_the_drain_ends() {
+    // A site with few stable devices could lose all of them at once.
+    for (device_count, is_narrow) in [(100, true), (30, false)] {
+        let config = crate::archive::ArchiveConfig { min_fragment_bytes: 1, ..create_unspread_config() };
+        let mut site = Site::start_with(config, device_count, 100_000_000);
+        site.run_for(10 * MINUTE);
+        site.archive.defer_early_seal(site.now + 2 * MINUTE);
+        let get_shape = |site: &Site| {
+            let stripe = site.manifest().iter_segment_stripes(&site.manifest().segments[0]).next().unwrap();
+            (usize::from(stripe.data_count), stripe.locations.len())
+        };
+
+        site.seal_stripes(1);
+
+        site.run_for(MINUTE);
+        let (data_count, fragment_count) = get_shape(&site);
+        assert_eq!(fragment_count == data_count * 3 / 2, is_narrow, "k = {data_count}, n = {fragment_count}");
+        site.run_for(3 * MINUTE);
+        assert!(get_shape(&site).1 >= 4 * data_count);
+    }
+}

@@ -184,3 +184,27 @@ fn a_small_bundle_that_compresses_badly_takes_few_rounds() {
     cluster.wait_until_saved(0, &backlog[3]);
     assert!(list_batches(&cluster).len() <= 4);
 }
+
+#[test]
+fn a_backlog_waits_for_a_late_seal_but_a_new_write_does_not() {
+    let mut cluster = Cluster::start_site(12);
+    cluster.run_for_seconds(2);
+    cluster.servers[0].machine.context.config.archive.bundle_raw_bytes = 4 << 10;
+    cluster.delay_requests(
+        |_, request| matches!(request, AcceptorRequest::Accept(value) if value.archive.sealed.write.0 > 0),
+    );
+    let backlog = create_backlog(&mut cluster, 0);
+    send_turn(&mut cluster, 0, &backlog);
+    cluster.wait_until(|cluster| cluster.devices[0].receipts.len() == backlog.len());
+    let has_grant = |cluster: &Cluster| {
+        cluster.devices[1].replies.iter().any(|reply| matches!(reply, ClientReply::TurnGranted { .. }))
+    };
+
+    cluster.devices[1].send_request(ClientRequest::RequestTurn { write_count: 2 });
+
+    cluster.run_for_seconds(2);
+    cluster.save_write(2);
+    assert!(!has_grant(&cluster) && cluster.has_delayed_request());
+    cluster.release_requests();
+    assert!(cluster.wait_until(has_grant) < cluster.servers[0].machine.context.config.archive.seal_interval / 2);
+}
