@@ -73,18 +73,22 @@ pub struct SizeCheck {
     byte_count: u64,
     /// The size of [`Table::Cache`] at the first page.
     evictable_bytes: Option<u64>,
+    /// The result of [`Cache::find_outgrown_subscription`], once the pages have exceeded the free space.
+    outgrown: Option<(Slot, u64)>,
 }
 
 impl Cache {
     /// Adds a page with `entries` that ends at `next`. After the last page, the subscription loads its records.
+    /// If `may_displace`, it can first take the space of a larger one whose updates do not fit.
     pub fn measure_page<'a>(
         &mut self,
         storage: &mut dyn Storage,
         slot: Slot,
         entries: impl Iterator<Item = &'a CacheEntry>,
         next: Option<IndexCursor>,
+        may_displace: bool,
     ) -> Result<(), StorageError> {
-        let SizeCheck { mut byte_count, evictable_bytes, .. } =
+        let SizeCheck { mut byte_count, evictable_bytes, mut outgrown, .. } =
             self.subscriptions[&slot].overflow.size_check.clone().unwrap_or_default();
         for entry in entries {
             let cached = self.load_entry(storage, &entry.key)?;
@@ -94,14 +98,33 @@ impl Cache {
             }
         }
         let evictable_bytes = evictable_bytes.map_or_else(|| self.sum_evictable_bytes(storage), Ok)?;
-        let subscription = self.get_subscription_mut(slot);
-        if byte_count.saturating_sub(evictable_bytes) > storage.available_bytes(Table::Subscribed) {
-            subscription.record_overflow(subscription.overflow.failed_load_count + 1);
-        } else {
-            let evictable_bytes = Some(evictable_bytes);
-            subscription.overflow.size_check =
-                next.map(|next| SizeCheck { after: Some(next), byte_count, evictable_bytes });
+        let fits = byte_count.saturating_sub(evictable_bytes) <= storage.available_bytes(Table::Subscribed);
+        if !fits && outgrown.is_none() && may_displace {
+            outgrown = self.find_outgrown_subscription(storage, slot)?;
         }
+        let larger_slot = outgrown
+            .filter(|&(larger_slot, size)| {
+                !fits && byte_count < size && larger_slot.is_in_mask(self.get_stalled_mask())
+            })
+            .map(|(slot, _)| slot);
+        let size_check = match (next, larger_slot) {
+            (_, None) if !fits => {
+                let subscription = self.get_subscription_mut(slot);
+                subscription.record_overflow(subscription.overflow.failed_load_count + 1);
+                return Ok(());
+            }
+            (Some(next), _) => {
+                Some(SizeCheck { after: Some(next), byte_count, evictable_bytes: Some(evictable_bytes), outgrown })
+            }
+            (None, None) => None,
+            (None, Some(larger_slot)) => {
+                // The store needs some time to return the space to the disk.
+                self.stop_subscription(storage, larger_slot)?;
+                self.get_subscription_mut(slot).record_overflow(0);
+                return Ok(());
+            }
+        };
+        self.get_subscription_mut(slot).overflow.size_check = size_check;
         Ok(())
     }
 
@@ -123,10 +146,7 @@ impl Cache {
 
     /// Makes space for the subscription in `slot` by stopping a larger one that lacks space too, if there is one.
     pub fn abandon_larger_subscription(&mut self, storage: &mut dyn Storage, slot: Slot) -> Result<(), StorageError> {
-        let stalled = self.subscriptions.iter().filter(|&(&other, subscription)| {
-            other != slot && subscription.get_state().is_some() && subscription.error == Some(ClientError::StorageFull)
-        });
-        let mask: u64 = stalled.map(|(slot, _)| slot.mask()).sum();
+        let mask = self.get_stalled_mask() & !slot.mask();
         if mask != 0 && self.select_abandoned_slot(storage, mask | slot.mask())? != slot {
             self.abandon_subscription(storage, mask)?;
         }
@@ -136,28 +156,60 @@ impl Cache {
     /// Stops one subscription because a row of those in `mask` does not fit, and returns its slot.
     pub(super) fn abandon_subscription(&mut self, storage: &mut dyn Storage, mask: u64) -> Result<Slot, StorageError> {
         let slot = self.select_abandoned_slot(storage, mask)?;
+        self.stop_subscription(storage, slot).map(|()| slot)
+    }
+
+    fn stop_subscription(&mut self, storage: &mut dyn Storage, slot: Slot) -> Result<(), StorageError> {
         let failed_load_count = self.subscriptions[&slot].overflow.failed_load_count + 1;
         self.release_entries(storage, slot)?;
         self.get_subscription_mut(slot).record_overflow(failed_load_count);
-        Ok(slot)
+        Ok(())
+    }
+
+    /// Returns the slots of the subscriptions that keep their records although their updates do not fit.
+    fn get_stalled_mask(&self) -> u64 {
+        let stalled = self.subscriptions.iter().filter(|(_, subscription)| {
+            subscription.get_state().is_some() && subscription.error == Some(ClientError::StorageFull)
+        });
+        stalled.map(|(slot, _)| slot.mask()).sum()
+    }
+
+    /// Returns the slot and the size of the largest stalled subscription besides that in `slot`.
+    fn find_outgrown_subscription(
+        &mut self,
+        storage: &mut dyn Storage,
+        slot: Slot,
+    ) -> Result<Option<(Slot, u64)>, StorageError> {
+        let sizes = self.sum_value_bytes(storage, self.get_stalled_mask() & !slot.mask())?;
+        Ok(sizes.into_iter().max_by_key(|&(_, size)| size))
     }
 
     /// Selects a subscription that is still loading before one in `mask`, and a larger one before a smaller one.
     fn select_abandoned_slot(&mut self, storage: &mut dyn Storage, mask: u64) -> Result<Slot, StorageError> {
-        let mut candidates = BTreeMap::new();
+        let mut loading_mask = 0;
         for (&slot, subscription) in &self.subscriptions {
-            let is_loading = subscription.get_state().is_some() && !has_stored_all_pages(storage, slot)?;
-            candidates.extend((is_loading || slot.is_in_mask(mask)).then_some((slot, (is_loading, 0))));
+            if subscription.get_state().is_some() && !has_stored_all_pages(storage, slot)? {
+                loading_mask |= slot.mask();
+            }
+        }
+        let sizes = self.sum_value_bytes(storage, if loading_mask == 0 { mask } else { loading_mask })?;
+        Ok(sizes.into_iter().max_by_key(|&(_, size)| size).expect("`mask` names a subscription").0)
+    }
+
+    /// Returns the size of the records of each subscription in `mask`.
+    fn sum_value_bytes(&mut self, storage: &mut dyn Storage, mask: u64) -> Result<BTreeMap<Slot, u64>, StorageError> {
+        let slots = self.subscriptions.keys().filter(|slot| slot.is_in_mask(mask));
+        let mut sizes = BTreeMap::from_iter(slots.map(|&slot| (slot, 0)));
+        if sizes.is_empty() {
+            return Ok(sizes);
         }
         self.visit_entries(storage, Table::Subscribed, |_, _, entry| {
-            for (_, (_, byte_count)) in
-                candidates.iter_mut().filter(|(slot, _)| slot.is_in_mask(entry.subscription_mask))
-            {
-                *byte_count += entry.state.value().map_or(0, |value| value.len());
+            for (_, size) in sizes.iter_mut().filter(|(slot, _)| slot.is_in_mask(entry.subscription_mask)) {
+                *size += entry.state.value().map_or(0, |value| value.len() as u64);
             }
             Ok(())
         })?;
-        Ok(candidates.into_iter().max_by_key(|&(_, rank)| rank).expect("`mask` names a subscription").0)
+        Ok(sizes)
     }
 
     fn sum_evictable_bytes(&mut self, storage: &mut dyn Storage) -> Result<u64, StorageError> {

@@ -19,11 +19,13 @@ pub(super) enum Admission {
 
 pub(super) fn admit_page(context: &mut Context, slot: Slot, page: &Observation) -> Result<Admission, StorageError> {
     let (subscription, entries) = (&context.cache.subscriptions[&slot], page.entries.values());
+    let has_excess_outbox = context.storage.has_excess_outbox();
+    // An app that fills the disk also takes the reserve for seals, which a growing subscription cannot.
+    let may_displace = !has_excess_outbox && context.storage.available_bytes(Table::Fragments) > 0;
     if let (Some(_), Some(range)) = (&subscription.overflow.size_check, page.get_range()) {
-        context.cache.measure_page(context.storage, slot, entries, range.last.clone())?;
+        context.cache.measure_page(context.storage, slot, entries, range.last.clone(), may_displace)?;
         return Ok(Admission::Measured);
     }
-    let has_excess_outbox = context.storage.has_excess_outbox();
     let may_wait =
         has_excess_outbox || (subscription.get_complete_state().is_some() && context.storage.is_limited_by_disk());
     if !may_wait
@@ -33,8 +35,7 @@ pub(super) fn admit_page(context: &mut Context, slot: Slot, page: &Observation) 
     {
         return Ok(Admission::Accepted);
     }
-    // An app that fills the disk also takes the reserve for seals, which a growing subscription cannot.
-    if !has_excess_outbox && context.storage.available_bytes(Table::Fragments) > 0 {
+    if may_displace {
         context.cache.abandon_larger_subscription(context.storage, slot)?;
     }
     context.cache.get_subscription_mut(slot).error = Some(ClientError::StorageFull);

@@ -336,6 +336,29 @@ fn a_subscription_that_exceeds_the_disk_stops_no_other() {
 }
 
 #[test]
+fn a_subscription_that_has_outgrown_the_disk_yields_only_to_a_smaller_new_one() {
+    for (record_count, expected) in [(150, [false, true]), (2000, [true, false])] {
+        let mut fixture = Fixture::create_online();
+        fixture.storage.is_limited_by_disk = true;
+        save_records(&mut fixture, "a", record_count);
+        save_records(&mut fixture, "b", 600);
+        set_subscription(&mut fixture, "large", Some("b"));
+        set_free_bytes(&mut fixture, 5000);
+        save_records(&mut fixture, "bb", 600);
+        let selection = Selection::Prefix { collection: COLLECTION.into(), prefix: "a".into() };
+        fixture.client.set_subscription(&mut fixture.storage, "new", Some(selection)).unwrap();
+
+        for _ in 0..30 {
+            fixture.now = fixture.now + std::time::Duration::from_secs(5);
+            fixture.run_round_trip();
+        }
+
+        let statuses = fixture.client.list_subscriptions();
+        assert_eq!(Vec::from_iter(statuses.iter().map(|status| status.position.is_some())), expected);
+    }
+}
+
+#[test]
 fn a_list_or_a_release_does_not_decode_a_batch_for_each_of_its_records() {
     let mut fixture = Fixture::create_online();
     fixture.storage.cache_capacity_bytes = Some(0);

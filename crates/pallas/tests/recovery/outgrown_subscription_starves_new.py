@@ -1,5 +1,4 @@
 """Expected: a subscription that has outgrown the disk yields its space to a smaller one (device-api.md, Subscriptions).
-Actual: it yields only to a complete one, so a new small subscription stays `storage_full`.
 
 The disk is a tmpfs in a private user and mount namespace, which needs `unshare`.
 """
