@@ -250,7 +250,7 @@ paths:
   /v1/changes/stream:
     get:
       operationId: streamChanges
-      summary: Follow saved writes as `change` events, each with an Entry
+      summary: Follow saved writes as `change` events, each with an Entry and its `cursor`
       parameters:
         - $ref: "#/components/parameters/collection_filter"
         - $ref: "#/components/parameters/prefix"
@@ -439,7 +439,7 @@ components:
     after:
       name: after
       in: query
-      description: The `next` of the previous page, or a position.
+      description: The `next` of the previous page. For changes, preferably the `cursor` of a page or an event.
       schema: {type: string}
     limit:
       name: limit
@@ -524,8 +524,8 @@ components:
     last_event_id:
       name: Last-Event-ID
       in: header
-      description: Takes the place of `after`.
-      schema: {type: integer, format: int64}
+      description: The id of an event, or a cursor. It takes the place of `after`.
+      schema: {type: string}
 
   responses:
     Write:
@@ -598,10 +598,14 @@ components:
         pending: {type: boolean}
         source: {$ref: "#/components/schemas/Source"}
         position: {type: integer, format: int64}
+    Cursor:
+      type: string
+      description: Where the changes after a page or an event start. It names a position and its branch, and is refused after a forced recovery.
     RecordPage:
       type: object
-      required: [items, next, complete, source, position]
+      required: [items, next, complete, source, position, cursor]
       properties:
+        cursor: {$ref: "#/components/schemas/Cursor"}
         complete: {$ref: "#/components/schemas/Complete"}
         items: {type: array, items: {$ref: "#/components/schemas/Record"}}
         next: {type: [string, "null"]}
@@ -631,8 +635,9 @@ components:
         version: {type: integer, format: int64}
     EntryPage:
       type: object
-      required: [items, next, complete, source, position]
+      required: [items, next, complete, source, position, cursor]
       properties:
+        cursor: {$ref: "#/components/schemas/Cursor"}
         complete: {$ref: "#/components/schemas/Complete"}
         items: {type: array, items: {$ref: "#/components/schemas/Entry"}}
         next: {type: [integer, "null"], format: int64}
@@ -689,8 +694,9 @@ components:
         upload_id: {type: string}
     AttachmentPage:
       type: object
-      required: [items, next, complete, source, position]
+      required: [items, next, complete, source, position, cursor]
       properties:
+        cursor: {$ref: "#/components/schemas/Cursor"}
         complete: {$ref: "#/components/schemas/Complete"}
         items: {type: array, items: {$ref: "#/components/schemas/Attachment"}}
         next: {type: [string, "null"]}

@@ -40,7 +40,7 @@ use pallas_wire::collection::ATTACHMENT_COLLECTION;
 use pallas_wire::compatibility::Release;
 use pallas_wire::holder_message::HolderRequest;
 use pallas_wire::identity::Peer;
-use pallas_wire::ids::{ConnectionId, StoreId};
+use pallas_wire::ids::{BranchId, ConnectionId, StoreId};
 use pallas_wire::message::{DeviceBody, ServerMessage};
 use pallas_wire::query::{Page, Selection};
 use pallas_wire::time::Instant;
@@ -223,6 +223,11 @@ impl Device {
 
     pub fn list_subscriptions(&self) -> Vec<SubscriptionStatus> {
         self.client.list_subscriptions()
+    }
+
+    /// Returns the branch of the newest server, and an upper bound on the positions that answers had in earlier branches.
+    pub fn get_branch_history(&self) -> (BranchId, WritePosition) {
+        self.client.get_branch_history()
     }
 
     /// Keeps [`DeviceStatus::saved_position`] current until it has reached `position`.

@@ -111,6 +111,13 @@ pub struct ReadOutput {
     pub shown_versions: ShownVersions,
 }
 
+impl ReadOutput {
+    /// Returns the branch of the log to which the positions in this answer refer.
+    pub fn get_branch(&self) -> BranchId {
+        self.shown_versions.branch
+    }
+}
+
 /// The versions in an answer that the app had not seen before.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct ShownVersions {

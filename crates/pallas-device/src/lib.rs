@@ -25,8 +25,9 @@ mod status;
 mod store;
 
 pub use client::{
-    ATTACHMENT_CHUNK_BYTES, Answer, Attachment, AttachmentKey, AttachmentUpload, ChangeFeed, ConflictPage,
-    DeferredReads, Device, EntryPage, ListOptions, MAX_ATTACHMENT_BYTES, RecordPage, create_key, list_figures,
+    ATTACHMENT_CHUNK_BYTES, Answer, Attachment, AttachmentKey, AttachmentUpload, ChangeCursor, ChangeFeed,
+    ConflictPage, DeferredReads, Device, EntryPage, ListOptions, MAX_ATTACHMENT_BYTES, RecordPage, create_key,
+    list_figures,
 };
 pub use options::{DEFAULT_STORAGE_CAP_BYTES, DeviceOptions, MIN_STORAGE_CAP_BYTES, OpenError};
 pub use pallas_codec::cipher::DataKey;

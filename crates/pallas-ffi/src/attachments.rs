@@ -77,7 +77,7 @@ impl Device {
         id: String,
         options: Option<ListOptions>,
     ) -> Result<AttachmentPage> {
-        let Answer { value: page, source, position, is_complete } =
+        let Answer { value: page, source, position, is_complete, .. } =
             self.0.list_attachments(&collection, &id, convert_options(options)).await?;
         Ok(AttachmentPage { items: page.items, next: page.next, source, position, is_complete })
     }

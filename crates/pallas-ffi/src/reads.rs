@@ -1,8 +1,8 @@
 //! Reads of records, lists and log entries, and the live change feed.
 
 use pallas_device::{
-    Answer, ChangeFilter, Conflict, Consistency, Operation, Outcome, RecordKey, RecordView, SortOrder, Source, WriteId,
-    WritePosition,
+    Answer, ChangeCursor, ChangeFilter, Conflict, Consistency, Operation, Outcome, RecordKey, RecordView, SortOrder,
+    Source, WriteId, WritePosition,
 };
 
 use crate::device::Device;
@@ -94,15 +94,18 @@ pub struct RecordPage {
     items: Vec<RecordView>,
     next: Option<String>,
     source: Source,
-    /// The page includes every write up to this position, so a change feed can start after it.
+    /// The page includes every write up to this position.
     position: WritePosition,
+    /// Where a change feed starts after this page.
+    #[uniffi(default = "")]
+    cursor: String,
     /// False if the page may lack records, because the device has no copy of them.
     is_complete: bool,
 }
 
 impl From<Answer<pallas_device::RecordPage>> for RecordPage {
-    fn from(Answer { value, source, position, is_complete }: Answer<pallas_device::RecordPage>) -> Self {
-        Self { items: value.items, next: value.next, source, position, is_complete }
+    fn from(Answer { value, source, position, cursor, is_complete }: Answer<pallas_device::RecordPage>) -> Self {
+        Self { items: value.items, next: value.next, source, position, cursor: cursor.to_string(), is_complete }
     }
 }
 
@@ -118,12 +121,26 @@ pub struct LogEntry {
     outcome: Outcome,
     /// In a list of conflicts, the record just before this write, if it existed.
     previous: Option<RecordView>,
+    /// In a change feed, where another feed continues after this write.
+    #[uniffi(default = None)]
+    cursor: Option<String>,
 }
 
 impl From<pallas_device::LogEntry> for LogEntry {
     fn from(entry: pallas_device::LogEntry) -> Self {
         let pallas_device::LogEntry { position, write_id, device, time_ms, key, operation, value, outcome } = entry;
-        Self { position, write_id, device: device.to_string(), time_ms, key, operation, value, outcome, previous: None }
+        Self {
+            position,
+            write_id,
+            device: device.to_string(),
+            time_ms,
+            key,
+            operation,
+            value,
+            outcome,
+            previous: None,
+            cursor: None,
+        }
     }
 }
 
@@ -133,6 +150,9 @@ pub struct EntryPage {
     next: Option<WritePosition>,
     source: Source,
     position: WritePosition,
+    /// Where the changes after this page start.
+    #[uniffi(default = "")]
+    cursor: String,
 }
 
 impl From<Answer<pallas_device::EntryPage>> for EntryPage {
@@ -142,6 +162,7 @@ impl From<Answer<pallas_device::EntryPage>> for EntryPage {
             next: answer.value.next,
             source: answer.source,
             position: answer.position,
+            cursor: answer.cursor.to_string(),
         }
     }
 }
@@ -179,10 +200,16 @@ impl Device {
         Ok(self.0.list_changes(filter, WritePosition(after), limit).await?.into())
     }
 
+    /// As `list_changes`, after the `cursor` of a page or an entry. Fails if that predates a forced recovery.
+    #[uniffi::method(default(limit = 100))]
+    pub async fn list_changes_from(&self, filter: ChangeFilter, cursor: String, limit: u32) -> Result<EntryPage> {
+        Ok(self.0.list_changes(filter, cursor.parse::<ChangeCursor>()?, limit).await?.into())
+    }
+
     /// Lists the unresolved writes whose outcome is not `applied`.
     #[uniffi::method(default(after = 0, limit = 100))]
     pub async fn list_conflicts(&self, filter: ChangeFilter, after: u64, limit: u32) -> Result<EntryPage> {
-        let Answer { value: page, source, position, .. } =
+        let Answer { value: page, source, position, cursor, .. } =
             self.0.list_conflicts(filter, WritePosition(after), limit).await?;
         let convert_conflict =
             |Conflict { entry, previous }| LogEntry { previous: previous.map(Into::into), ..entry.into() };
@@ -191,6 +218,7 @@ impl Device {
             next: page.next,
             source,
             position,
+            cursor: cursor.to_string(),
         })
     }
 
@@ -202,6 +230,11 @@ impl Device {
 
     pub fn follow_changes(&self, filter: ChangeFilter, after: WritePosition) -> ChangeFeed {
         ChangeFeed(Feed::new(self.0.follow_changes(filter, after)))
+    }
+
+    /// As `follow_changes`, after the `cursor` of a page or an entry. The feed fails if that predates a forced recovery.
+    pub fn follow_changes_from(&self, filter: ChangeFilter, cursor: String) -> Result<ChangeFeed> {
+        Ok(ChangeFeed(Feed::new(self.0.follow_changes(filter, cursor.parse::<ChangeCursor>()?))))
     }
 }
 
@@ -231,7 +264,8 @@ pub struct ChangeFeed(Feed<pallas_device::ChangeFeed, LogEntry>);
 impl ChangeFeed {
     pub async fn wait_for_entry(&self) -> Result<()> {
         if let Some(mut source) = self.0.lock_if_empty().await {
-            self.0.set_item(source.next_entry().await?.into());
+            let entry = source.next_entry().await?;
+            self.0.set_item(LogEntry { cursor: Some(source.create_cursor(&entry).to_string()), ..entry.into() });
         }
         Ok(())
     }

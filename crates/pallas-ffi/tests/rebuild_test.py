@@ -92,6 +92,15 @@ async def verify_rebuilt_site(device: pallas.Device) -> None:
     assert content == PHOTO
 
 
+async def verify_cursors(device: pallas.Device) -> None:
+    everything = pallas.ChangeFilter()
+    first_page = await device.list_changes(everything, 0, 1)
+    second, third = (await device.list_changes_from(everything, first_page.cursor, 2)).items
+    entry = await device.follow_changes_from(everything, first_page.cursor).next_entry()
+    assert entry.position == second.position and entry.cursor is not None
+    assert (await device.follow_changes_from(everything, entry.cursor).next_entry()).position == third.position
+
+
 async def verify_cancelled_calls_lose_no_entry(device: pallas.Device) -> None:
     expected = [entry.position for entry in (await device.list_changes(pallas.ChangeFilter())).items]
     feed = device.follow_changes(pallas.ChangeFilter(), 0)
@@ -157,6 +166,7 @@ async def main(credential_path: str, data_directory: str, probe_addresses: str) 
     assert device.get_status().epoch > first_epoch
     await verify_rebuilt_site(device)
     await verify_cancelled_calls_lose_no_entry(device)
+    await verify_cursors(device)
     assert (await device.list_findings())[0].headline == "Work is being saved."
     assert "Work is being saved." in await device.render_status_page()
     assert (await log.next_record()).target.startswith("pallas")

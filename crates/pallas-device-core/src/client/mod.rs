@@ -11,6 +11,7 @@ mod missing_writes;
 mod observation;
 mod output;
 mod overlay;
+mod position_bounds;
 mod progress;
 mod read_queue;
 mod reads;
@@ -27,7 +28,7 @@ use pallas_codec::entry::WritePosition;
 use pallas_wire::client_message::{ClientReply, ClientRequest, NEXT_WRITE_PRODUCER, SiteState};
 use pallas_wire::compatibility::Release;
 use pallas_wire::identity::{Peer, RevocationList};
-use pallas_wire::ids::{Epoch, get_branch_tag};
+use pallas_wire::ids::{BranchId, Epoch, get_branch_tag};
 use pallas_wire::message::measure_client_bytes;
 use pallas_wire::query::Selection;
 use pallas_wire::time::Instant;
@@ -40,6 +41,7 @@ use self::legacy_server::LegacyServer;
 use self::missing_writes::MissingWrites;
 pub(crate) use self::observation::Observation;
 use self::overlay::Overlay;
+use self::position_bounds::PositionBounds;
 use self::progress::UploadProgress;
 use self::reads::Reads;
 use self::subscription_reads::SubscriptionRead;
@@ -59,6 +61,7 @@ pub struct Client {
     access: ReadAccess,
     outbox: Outbox,
     missing_writes: MissingWrites,
+    position_bounds: PositionBounds,
     cache: Cache,
     overlay: Overlay,
     pub(crate) idempotency_keys: IdempotencyKeys,
@@ -97,6 +100,7 @@ impl Client {
             server_release: Release::CURRENT,
             legacy_server: None,
             cache,
+            position_bounds: PositionBounds::load(storage, outbox.is_new)?,
             idempotency_keys: IdempotencyKeys::load(storage)?,
             offered_end_index: outbox.indexes().end,
             missing_writes: MissingWrites::load(storage, &outbox)?,
@@ -128,6 +132,11 @@ impl Client {
 
     pub fn list_subscriptions(&self) -> Vec<SubscriptionStatus> {
         self.cache.list_subscriptions()
+    }
+
+    /// See [`crate::Device::get_branch_history`].
+    pub fn get_branch_history(&self) -> (BranchId, WritePosition) {
+        (self.outbox.get_branch(), self.position_bounds.earlier)
     }
 
     pub fn get_site_state(&self) -> Option<SiteState> {
@@ -165,6 +174,7 @@ impl Client {
         // A forced recovery may have dropped writes that the cache includes, and reuses their positions.
         if self.outbox.set_generation(storage, epoch)? {
             self.cache.clear_entries(storage)?;
+            self.position_bounds.start_generation(storage)?;
             hidden_attachments::clear_retained_deletions(storage)?;
             self.missing_writes = MissingWrites::start_generation(storage, &self.outbox)?;
             self.overlay = Overlay::default();
@@ -179,6 +189,15 @@ impl Client {
         storage: &mut dyn Storage,
         reply: ClientReply,
     ) -> Result<(), StorageError> {
+        self.apply_reply(now, storage, reply)?;
+        let saved_position = self.get_saved_position();
+        if saved_position.0 > 0 || self.get_site_state() == Some(SiteState::Serving) {
+            self.position_bounds.raise_bound(storage, saved_position)?;
+        }
+        Ok(())
+    }
+
+    fn apply_reply(&mut self, now: Instant, storage: &mut dyn Storage, reply: ClientReply) -> Result<(), StorageError> {
         let Some(session) = &mut self.session else { return Ok(()) };
         // A revocation can be lost with its server before it is committed. The next server then serves the device.
         if !session.is_revoked && matches!(reply, ClientReply::Saved { .. } | ClientReply::Read { result: Ok(_), .. }) {

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::reads::report_unexpected_answer;
-use super::{Answer, Device};
+use super::{Answer, ChangeCursor, Device};
 use crate::Status;
 use crate::runtime::HostEvent;
 
@@ -33,9 +33,7 @@ pub struct ChangeFeed {
     device: Device,
     filter: ChangeFilter,
     /// Every entry up to this position has been returned or is in `entries`.
-    position: WritePosition,
-    /// An epoch of the branch to which `position` refers, or 0 until the device has had a server.
-    epoch: u64,
+    cursor: ChangeCursor,
     entries: VecDeque<LogEntry>,
     next_poll_time: Instant,
     page_item_count: u32,
@@ -44,12 +42,12 @@ pub struct ChangeFeed {
 }
 
 impl Device {
-    pub fn follow_changes(&self, filter: ChangeFilter, after: WritePosition) -> ChangeFeed {
+    /// `after` is the `cursor` of a list or an earlier feed, or a plain position.
+    pub fn follow_changes(&self, filter: ChangeFilter, after: impl Into<ChangeCursor>) -> ChangeFeed {
         ChangeFeed {
             device: self.clone(),
             filter,
-            position: after,
-            epoch: self.status.borrow().epoch,
+            cursor: after.into(),
             entries: VecDeque::new(),
             next_poll_time: Instant::now(),
             page_item_count: MAX_PAGE_ITEM_COUNT,
@@ -63,6 +61,7 @@ impl ChangeFeed {
     pub async fn next_entry(&mut self) -> Result<LogEntry, ClientError> {
         loop {
             if let Some(entry) = self.entries.pop_front() {
+                self.device.record_shown_position(self.create_cursor(&entry), Some(&self.filter));
                 return Ok(entry);
             }
             tokio::time::sleep_until(self.next_poll_time).await;
@@ -74,22 +73,30 @@ impl ChangeFeed {
         }
     }
 
+    /// Returns the cursor from which another feed continues after `entry`, which this one has just returned.
+    pub fn create_cursor(&self, entry: &LogEntry) -> ChangeCursor {
+        ChangeCursor { position: entry.position, ..self.cursor }
+    }
+
     /// Returns the time to wait before the next call.
     async fn fetch_page(&mut self) -> Result<Duration, ClientError> {
-        let next_position = WritePosition(self.position.0.saturating_add(1));
+        let next_position = WritePosition(self.cursor.position.0.saturating_add(1));
         self.device.send_host_event(HostEvent::WatchSaved(next_position)).await?;
-        let epoch = self.epoch;
-        let is_ready =
-            |status: &Status| status.epoch != epoch || status.has_quorum && status.saved_position >= next_position.0;
-        self.device.wait_for_status(is_ready).await?;
-        self.check_branch()?;
+        // A device that has had no server knows no branch.
+        self.device.wait_for_status(|status| status.epoch > 0).await?;
+        self.cursor = self.device.resolve_cursor(self.cursor, &self.filter).await?;
+        let is_ready = |status: &Status| {
+            let is_foreign = self.cursor.check_branch(Epoch::from(status.epoch).branch()).is_err();
+            // Without a server, it may be the device that has missed a forced recovery.
+            status.has_quorum && (is_foreign || status.saved_position >= next_position.0)
+        };
+        let status = self.device.wait_for_status(is_ready).await?;
+        self.cursor.check_branch(Epoch::from(status.epoch).branch())?;
         let answer = self.read_page().await?;
-        // The device publishes its status before the answer, so an equal epoch is that of the answer.
-        if self.device.status.borrow().epoch != self.epoch {
-            return Ok(Duration::ZERO);
-        }
+        self.cursor.check_branch(answer.cursor.branch.unwrap_or_default())?;
         let ReadValue::Entries(page) = answer.value else { return Err(report_unexpected_answer()) };
-        self.position = page.next.unwrap_or(answer.position).max(self.position);
+        let position = page.next.unwrap_or(answer.position).max(self.cursor.position);
+        self.cursor = ChangeCursor { position, ..answer.cursor };
         self.entries = page.items.into();
         Ok(match page.next {
             Some(_) => Duration::ZERO,
@@ -98,23 +105,9 @@ impl ChangeFeed {
         })
     }
 
-    /// Adopts the device's epoch, unless `position` may name another write in its log.
-    fn check_branch(&mut self) -> Result<(), ClientError> {
-        let epoch = self.device.status.borrow().epoch;
-        if self.epoch > 0 && self.position.0 > 0 && Epoch::from(epoch).branch() != Epoch::from(self.epoch).branch() {
-            return Err(ClientError::InvalidRequest(format!(
-                "position {} predates a forced recovery; list the records again, and follow the changes after that list",
-                self.position.0
-            )));
-        }
-        if std::mem::replace(&mut self.epoch, epoch) != epoch {
-            *self.page_read.get_mut() = None;
-        }
-        Ok(())
-    }
-
     async fn read_page(&mut self) -> Result<Answer<ReadValue>, ClientError> {
-        let query = Query::Changes { filter: self.filter.clone(), after: self.position, limit: self.page_item_count };
+        let query =
+            Query::Changes { filter: self.filter.clone(), after: self.cursor.position, limit: self.page_item_count };
         let read = Read { timeout: PAGE_TIMEOUT, ..Read::new(query, Consistency::Confirmed) };
         let device = self.device.clone();
         let result =
@@ -133,15 +126,15 @@ mod tests {
     use super::*;
     use crate::runtime::Command;
 
+    fn create_device(commands: mpsc::Sender<Command>, status: watch::Receiver<Status>) -> Device {
+        let (network, read_recording, shown_positions) = Default::default();
+        Device { commands, status, network, read_recording, shown_positions }
+    }
+
     #[tokio::test]
     async fn a_page_outlasts_the_usual_timeout_and_a_cancelled_call_and_shrinks_after_a_refusal() {
         let (commands, mut receiver) = mpsc::channel(1);
-        let device = Device {
-            commands,
-            status: watch::channel(Default::default()).1,
-            network: Default::default(),
-            read_recording: Default::default(),
-        };
+        let device = create_device(commands, watch::channel(Default::default()).1);
         let mut feed = device.follow_changes(ChangeFilter::default(), WritePosition(0));
         for expected_limit in [256, 128] {
             let (read, responder) = tokio::select! {
@@ -155,20 +148,22 @@ mod tests {
         }
     }
 
-    /// Returns the first result of a feed after `position`, if the device goes from `first_epoch` to `second_epoch`.
-    async fn follow_across_epochs(position: u64, first_epoch: u64, second_epoch: u64) -> Result<(), ClientError> {
+    /// Returns the first result of a feed after `cursor`, if the device goes from `first_epoch` to `second_epoch`.
+    async fn follow_across_epochs(cursor: &str, first_epoch: u64, second_epoch: u64) -> Result<(), ClientError> {
         let (commands, mut receiver) = mpsc::channel(1);
         let (status_sender, status) = watch::channel(Status { epoch: first_epoch, ..Status::default() });
-        let device = Device { commands, status, network: Default::default(), read_recording: Default::default() };
-        let mut feed = device.follow_changes(ChangeFilter::default(), WritePosition(position));
+        let mut feed =
+            create_device(commands, status).follow_changes(ChangeFilter::default(), cursor.parse::<ChangeCursor>()?);
         let run_device = async {
             while let Some(Command::Host(_, responder)) = receiver.recv().await {
                 _ = responder.send(Ok(()));
+                tokio::task::yield_now().await;
                 let status = Status { epoch: second_epoch, has_quorum: true, saved_position: 50, ..Status::default() };
                 status_sender.send_replace(status);
             }
         };
         tokio::select! {
+            biased;
             result = feed.next_entry() => result.map(drop),
             () = run_device => Ok(()),
         }
@@ -177,12 +172,13 @@ mod tests {
     #[tokio::test]
     async fn a_feed_fails_if_its_position_is_of_another_branch() {
         let create_epoch = |generation| u64::from(Epoch { generation, number: 2 });
-        for position in [40, 60] {
-            let result = follow_across_epochs(position, 1, create_epoch(1)).await;
-            assert!(matches!(result, Err(ClientError::InvalidRequest(_))), "position {position}: {result:?}");
+        for (cursor, first_epoch) in [("40", 1), ("60", 1), ("40@0", create_epoch(1)), ("40@0", 0), ("40@2", 1)] {
+            let result = follow_across_epochs(cursor, first_epoch, create_epoch(1)).await;
+            assert!(matches!(result, Err(ClientError::InvalidRequest(_))), "cursor {cursor}: {result:?}");
         }
-        assert_eq!(follow_across_epochs(40, 1, create_epoch(256)).await, Ok(()), "the branch is the same");
-        assert_eq!(follow_across_epochs(0, 1, create_epoch(1)).await, Ok(()), "every branch has position 0");
-        assert_eq!(follow_across_epochs(40, 0, create_epoch(1)).await, Ok(()), "the device is new");
+        assert_eq!(follow_across_epochs("40", 1, create_epoch(256)).await, Ok(()), "the branch is the same");
+        assert_eq!(follow_across_epochs("0", 1, create_epoch(1)).await, Ok(()), "every branch has position 0");
+        assert_eq!(follow_across_epochs("40", 0, create_epoch(1)).await, Ok(()), "the device is new");
+        assert_eq!(follow_across_epochs("40@1", 1, create_epoch(1)).await, Ok(()), "the device was behind");
     }
 }

@@ -1,6 +1,7 @@
 //! The API that apps call.
 
 mod attachments;
+mod cursors;
 mod deferred_reads;
 mod feeds;
 mod findings;
@@ -10,16 +11,21 @@ mod reads;
 mod tests;
 mod writes;
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use pallas_codec::entry::RecordKey;
 use pallas_device_core::ClientError;
 use pallas_device_core::storage::StorageError;
+use pallas_wire::ids::Epoch;
+use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot, watch};
 
 pub use self::attachments::{
     ATTACHMENT_CHUNK_BYTES, Attachment, AttachmentKey, AttachmentUpload, MAX_ATTACHMENT_BYTES,
 };
+pub use self::cursors::ChangeCursor;
+use self::cursors::ShownPositions;
 pub use self::deferred_reads::DeferredReads;
 use self::deferred_reads::ReadRecording;
 pub use self::feeds::ChangeFeed;
@@ -38,6 +44,7 @@ pub struct Device {
     status: watch::Receiver<Status>,
     network: NetworkMonitor,
     read_recording: ReadRecording,
+    shown_positions: Arc<Mutex<ShownPositions>>,
 }
 
 pub fn create_key(collection: &str, id: &str) -> RecordKey {
@@ -50,7 +57,7 @@ impl Device {
     /// Connections run on the caller's tokio runtime, which may be single-threaded; storage has a thread of its own.
     pub async fn open(options: DeviceOptions) -> Result<Self, OpenError> {
         let (commands, status, network) = start_driver(options).await?;
-        Ok(Self { commands, status, network, read_recording: ReadRecording::Queued })
+        Ok(Self { commands, status, network, read_recording: ReadRecording::Queued, shown_positions: Arc::default() })
     }
 
     /// Closes the device for all clones, and waits until its data directory can be opened again.
@@ -111,6 +118,10 @@ impl Device {
     /// Searches for the server at once, after the host has joined another network or changed its address.
     pub async fn notify_network_change(&self) -> Result<(), ClientError> {
         self.send_host_event(HostEvent::NetworkChange).await
+    }
+
+    fn get_epoch(&self) -> Epoch {
+        self.status.borrow().epoch.into()
     }
 
     async fn wait_for_status(&self, predicate: impl FnMut(&Status) -> bool) -> Result<Status, ClientError> {

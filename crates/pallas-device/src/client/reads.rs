@@ -6,7 +6,7 @@ use pallas_model::record::{validate_collection, validate_key};
 use pallas_wire::collection::ATTACHMENT_COLLECTION;
 use pallas_wire::query::{ChangeFilter, Conflict, Page, Query, QueryError, SortOrder};
 
-use super::{Device, STORAGE_TIMEOUT, create_key};
+use super::{ChangeCursor, Device, STORAGE_TIMEOUT, create_key};
 use crate::runtime::Command;
 
 /// A page may be short or empty and still have a `next`.
@@ -19,8 +19,10 @@ pub type EntryPage = Page<LogEntry, WritePosition>;
 pub struct Answer<T> {
     pub value: T,
     pub source: Source,
-    /// `value` includes every write up to this position, so a change feed can start after it.
+    /// `value` includes every write up to this position.
     pub position: WritePosition,
+    /// Where the changes after this answer start: at the `next` of a page of changes, or else at `position`.
+    pub cursor: ChangeCursor,
     /// False for a page that may lack records, because the device has no copy of them.
     pub is_complete: bool,
 }
@@ -30,8 +32,8 @@ impl<T> Answer<T> {
         self,
         convert: impl FnOnce(T) -> Result<U, ClientError>,
     ) -> Result<Answer<U>, ClientError> {
-        let Self { value, source, position, is_complete } = self;
-        Ok(Answer { value: convert(value)?, source, position, is_complete })
+        let Self { value, source, position, cursor, is_complete } = self;
+        Ok(Answer { value: convert(value)?, source, position, cursor, is_complete })
     }
 }
 
@@ -111,14 +113,25 @@ impl Device {
         self.read_entries(Query::History { key, after, limit }).await
     }
 
-    /// Lists the site's writes after position `after`, in commit order.
+    /// Lists the site's writes after `after`, in commit order. Fails if `after` predates a forced recovery.
     pub async fn list_changes(
         &self,
         filter: ChangeFilter,
-        after: WritePosition,
+        after: impl Into<ChangeCursor>,
         limit: u32,
     ) -> Result<Answer<EntryPage>, ClientError> {
-        self.read_entries(Query::Changes { filter, after, limit }).await
+        let after = self.resolve_cursor(after.into(), &filter).await?;
+        let mut answer =
+            self.read_entries(Query::Changes { filter: filter.clone(), after: after.position, limit }).await?;
+        after.check_branch(answer.cursor.branch.unwrap_or_default())?;
+        answer.cursor.position = answer.value.next.unwrap_or(answer.position);
+        let last_position = answer.value.items.last().map(|entry| entry.position);
+        for position in last_position.into_iter().chain([answer.cursor.position]) {
+            self.record_shown_position(ChangeCursor { position, ..answer.cursor }, Some(&filter));
+        }
+        // An app may also list changes only to learn the newest position.
+        self.record_shown_position(ChangeCursor { position: answer.position, ..answer.cursor }, None);
+        Ok(answer)
     }
 
     /// Lists the writes whose outcome is not `applied`, except those passed to [`Self::resolve_conflict`].
@@ -148,7 +161,9 @@ impl Device {
             _ => PartialPages::Refused,
         };
         let read = Read { subscription: options.subscription, partial_pages, ..Read::new(query, options.consistency) };
-        self.run_read(read).await?.try_map(|value| match value {
+        let answer = self.run_read(read).await?;
+        self.record_shown_position(answer.cursor, None);
+        answer.try_map(|value| match value {
             ReadValue::Records(value) => Ok(value),
             _ => Err(report_unexpected_answer()),
         })
@@ -170,10 +185,12 @@ impl Device {
     }
 
     pub(super) async fn run_read(&self, read: Read) -> Result<Answer<ReadValue>, ClientError> {
-        let ReadOutput { value, source, position, is_complete, shown_versions } =
+        let output =
             self.send_command(read.timeout + STORAGE_TIMEOUT, |responder| Command::Read(read, responder)).await?;
+        let cursor = ChangeCursor { position: output.position, branch: Some(output.get_branch()) };
+        let ReadOutput { value, source, position, is_complete, shown_versions } = output;
         self.record_read(shown_versions).await;
-        Ok(Answer { value, source, position, is_complete })
+        Ok(Answer { value, source, position, cursor, is_complete })
     }
 }
 

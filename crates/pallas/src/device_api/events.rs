@@ -5,11 +5,11 @@ use axum::http::HeaderMap;
 use axum::response::sse::{Event, KeepAlive, Sse};
 use axum::response::{IntoResponse, Response};
 use futures_util::{Stream, StreamExt, stream};
-use pallas_device::{ClientError, Device, WritePosition};
+use pallas_device::{ChangeCursor, ClientError, Device, LogEntry};
 
 use super::extract::{NoParameters, Query};
 use super::reads::ChangeParameters;
-use super::representation::EntryBody;
+use super::representation::ChangeBody;
 use super::{ApiError, ApiResult};
 
 pub async fn stream_changes(
@@ -17,26 +17,22 @@ pub async fn stream_changes(
     Query(parameters): Query<ChangeParameters>,
     headers: HeaderMap,
 ) -> ApiResult {
-    let last_event_id = headers.get("last-event-id").map(|value| {
-        let position = value.to_str().ok().and_then(|text| text.parse().ok());
-        position.map(WritePosition).ok_or_else(|| {
-            ApiError::from_invalid_request(
-                "Last-Event-ID is not a position; list the records again, and follow from there",
-            )
-        })
-    });
-    let after = last_event_id.transpose()?.or(parameters.after).unwrap_or_default();
-    let feed = device.follow_changes(parameters.create_filter(), after);
+    let last_event_id = headers.get("last-event-id").map(|value| String::from_utf8_lossy(value.as_bytes()).parse());
+    let feed =
+        device.follow_changes(parameters.create_filter(), last_event_id.transpose()?.unwrap_or(parameters.after));
     Ok(respond_with_events(stream::unfold(Some(feed), async |feed| {
         let mut feed = feed?;
         Some(match feed.next_entry().await {
-            Ok(entry) => (
-                Event::default().event("change").id(entry.position.0.to_string()).json_data(EntryBody::from(entry)),
-                Some(feed),
-            ),
+            Ok(entry) => (create_change_event(feed.create_cursor(&entry), entry), Some(feed)),
             Err(error) => (create_error_event(error), None),
         })
     })))
+}
+
+/// On a site that has had no forced recovery the id is a plain position, for the apps that read it as a number.
+fn create_change_event(cursor: ChangeCursor, entry: LogEntry) -> Result<Event, axum::Error> {
+    let id = ChangeCursor { branch: cursor.branch.filter(|&branch| branch != 0), ..cursor };
+    Event::default().event("change").id(id.to_string()).json_data(ChangeBody { entry: entry.into(), cursor })
 }
 
 /// After an invalid position, the id is no position, so that a client which reconnects by itself does not continue in another branch.

@@ -3,7 +3,9 @@
 use axum::Json;
 use axum::http::StatusCode;
 use axum::response::IntoResponse;
-use pallas_device::{Answer, ChangeFilter, ClientError, Consistency, ListOptions, RecordKey, SortOrder, WritePosition};
+use pallas_device::{
+    Answer, ChangeCursor, ChangeFilter, ClientError, Consistency, ListOptions, RecordKey, SortOrder, WritePosition,
+};
 use serde::Deserialize;
 
 use super::extract::{Path, Query, Reader};
@@ -50,7 +52,7 @@ pub struct PageParameters<Cursor: Default> {
 pub struct ChangeParameters {
     collection: Option<String>,
     prefix: String,
-    pub after: Option<WritePosition>,
+    pub after: ChangeCursor,
     limit: Limit,
 }
 
@@ -96,11 +98,11 @@ pub async fn list_history(
 }
 
 pub async fn list_changes(Reader(device): Reader, Query(page): Query<ChangeParameters>) -> ApiResult {
-    let answer = device.list_changes(page.create_filter(), page.after.unwrap_or_default(), page.limit.into()).await?;
+    let answer = device.list_changes(page.create_filter(), page.after, page.limit.into()).await?;
     Ok(respond_with_page(answer, EntryBody::from))
 }
 
 pub async fn list_conflicts(Reader(device): Reader, Query(page): Query<ChangeParameters>) -> ApiResult {
-    let answer = device.list_conflicts(page.create_filter(), page.after.unwrap_or_default(), page.limit.into()).await?;
+    let answer = device.list_conflicts(page.create_filter(), page.after.position, page.limit.into()).await?;
     Ok(respond_with_page(answer, ConflictBody::from))
 }

@@ -6,7 +6,8 @@ use axum::Json;
 use axum::body::Bytes;
 use axum::response::{IntoResponse, Response};
 use pallas_device::{
-    Answer, Conflict, LogEntry, Operation, Outcome, Page, Receipt, RecordView, Source, WriteId, WritePosition,
+    Answer, ChangeCursor, Conflict, LogEntry, Operation, Outcome, Page, Receipt, RecordView, Source, WriteId,
+    WritePosition,
 };
 use serde::{Serialize, Serializer};
 use serde_json::value::RawValue;
@@ -73,6 +74,14 @@ impl From<LogEntry> for EntryBody {
     }
 }
 
+/// An event of the change stream.
+#[derive(Serialize)]
+pub struct ChangeBody {
+    #[serde(flatten)]
+    pub entry: EntryBody,
+    pub cursor: ChangeCursor,
+}
+
 #[derive(Serialize)]
 pub struct ConflictBody {
     #[serde(flatten)]
@@ -130,13 +139,14 @@ struct PageBody<Item, Cursor> {
     #[serde(flatten)]
     page: SourcedBody<Page<Item, Cursor>>,
     complete: bool,
+    cursor: ChangeCursor,
 }
 
 pub fn respond_with_page<Item, Body: Serialize>(
     answer: Answer<Page<Item, impl Serialize>>,
     convert_item: fn(Item) -> Body,
 ) -> Response {
-    let Answer { value: Page { items, next }, source, position, is_complete } = answer;
+    let Answer { value: Page { items, next }, source, position, cursor, is_complete } = answer;
     let body = Page { items: items.into_iter().map(convert_item).collect(), next };
-    Json(PageBody { page: SourcedBody { body, source, position }, complete: is_complete }).into_response()
+    Json(PageBody { page: SourcedBody { body, source, position }, complete: is_complete, cursor }).into_response()
 }

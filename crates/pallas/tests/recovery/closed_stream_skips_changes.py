@@ -1,9 +1,10 @@
-"""Expected: a change stream that resumes after a forced recovery delivers each write that it has not seen, or an error.
-Actual: its position is taken for one of the new branch, so the earlier writes of that branch are skipped in silence.
+"""Expected: changes that resume from before a forced recovery are refused, by a cursor or a plain position, because the new
+branch has other writes at those positions. The cursors and positions of the new branch work.
 """
 
 import json
 import urllib.request
+from typing import Any
 
 from local_site import OPENER, Node
 from support import FAST_SEAL, Site, check_equal, kill_nodes, require_equal
@@ -21,6 +22,10 @@ def read_first_event(device: Node, last_event_id: str, prefix: str) -> dict[str,
     return event
 
 
+def list_notes(device: Node) -> Any:
+    return device.send_request("GET", "/v1/records/notes?consistency=confirmed")[1]
+
+
 with Site(FAST_SEAL) as site:
     primary, (reader, writer, *_) = site.start_primary_and_devices(7)
     writer.save_write("PUT", "patients/first", {})
@@ -28,7 +33,8 @@ with Site(FAST_SEAL) as site:
     for index in range(30):
         writer.save_write("PUT", f"patients/old-{index}", {})
     writer.save_write("PUT", "notes/ward-1", {})
-    last_event_id = read_first_event(reader, "0", "ward")["id"]
+    old_event = read_first_event(reader, "0", "ward")
+    old_cursors = [old_event["id"], json.loads(old_event["data"])["cursor"], list_notes(reader)["cursor"]]
     kill_nodes(*site.nodes)
 
     spare = site.create_server("spare")
@@ -43,6 +49,17 @@ with Site(FAST_SEAL) as site:
     reader.start()
     require_equal("last note", {}, reader.read_confirmed("notes/ward-3"))
 
-    event = read_first_event(reader, last_event_id, "ward")
-    if event["event"] != "error":
-        check_equal("first change after the resumption", "ward-2", json.loads(event["data"])["id"])
+    new_event = read_first_event(reader, "0", "ward")
+    for cursor in old_cursors:
+        check_equal(f"event after {cursor}", "error", read_first_event(reader, cursor, "ward")["event"])
+        check_equal(f"page after {cursor}", 400, reader.send_request("GET", f"/v1/changes?after={cursor}")[0])
+
+    change = json.loads(new_event["data"])
+    for cursor in (new_event["id"], change["cursor"], str(change["position"])):
+        check_equal(f"change after {cursor}", "ward-3", json.loads(read_first_event(reader, cursor, "ward")["data"])["id"])
+    page = list_notes(reader)
+    doctor.save_write("PUT", "notes/ward-4", {})
+    check_equal("change after a list", "ward-4", json.loads(read_first_event(reader, str(page["position"]), "ward")["data"])["id"])
+    reader.kill()
+    reader.start()
+    check_equal("change after a restart", "ward-4", json.loads(read_first_event(reader, page["cursor"], "ward")["data"])["id"])

@@ -1,0 +1,123 @@
+//! Cursors of the change feed. A forced recovery starts a new branch of the log, which reuses positions.
+
+use std::collections::VecDeque;
+use std::fmt;
+use std::str::FromStr;
+
+use pallas_codec::entry::WritePosition;
+use pallas_device_core::ClientError;
+use pallas_wire::ids::{BranchId, is_same_branch};
+use pallas_wire::query::ChangeFilter;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use super::Device;
+
+const MAX_SHOWN_POSITION_COUNT: usize = 4096;
+
+/// A position and its branch. Its text is `POSITION@BRANCH`, or a plain position if the branch is unknown.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ChangeCursor {
+    pub position: WritePosition,
+    pub branch: Option<BranchId>,
+}
+
+impl ChangeCursor {
+    /// Fails if the position may name another write in `branch`. Every branch has position 0.
+    pub(super) fn check_branch(self, branch: BranchId) -> Result<(), ClientError> {
+        if self.position.0 == 0 || self.branch.is_some_and(|own| is_same_branch(own, branch)) {
+            return Ok(());
+        }
+        let verb = if self.branch.is_some() { "predates" } else { "may predate" };
+        Err(ClientError::InvalidRequest(format!(
+            "position {} {verb} a forced recovery; list the records again, and follow the changes after the `cursor` of that list",
+            self.position.0
+        )))
+    }
+}
+
+impl From<WritePosition> for ChangeCursor {
+    fn from(position: WritePosition) -> Self {
+        Self { position, branch: None }
+    }
+}
+
+impl fmt::Display for ChangeCursor {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}", self.position.0)?;
+        self.branch.map_or(Ok(()), |branch| write!(formatter, "@{branch}"))
+    }
+}
+
+impl FromStr for ChangeCursor {
+    type Err = ClientError;
+
+    fn from_str(text: &str) -> Result<Self, ClientError> {
+        let (position, branch) = text.split_once('@').map_or((text, None), |(left, right)| (left, Some(right)));
+        match (position.parse(), branch.map(str::parse).transpose()) {
+            (Ok(position), Ok(branch)) => Ok(Self { position: WritePosition(position), branch }),
+            _ => Err(ClientError::InvalidRequest(format!(
+                "{text:?} is neither a cursor nor a position; list the records again, and follow from there"
+            ))),
+        }
+    }
+}
+
+impl Serialize for ChangeCursor {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_str(self)
+    }
+}
+
+impl<'de> Deserialize<'de> for ChangeCursor {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        String::deserialize(deserializer)?.parse().map_err(serde::de::Error::custom)
+    }
+}
+
+/// The newest positions that apps were given to resume from, each with the filter of its changes unless it is a list's.
+#[derive(Default)]
+pub(super) struct ShownPositions(VecDeque<(ChangeCursor, Option<ChangeFilter>)>);
+
+impl ShownPositions {
+    fn insert(&mut self, cursor: ChangeCursor, filter: Option<&ChangeFilter>) {
+        if self.0.back().is_none_or(|(last, last_filter)| (*last, last_filter.as_ref()) != (cursor, filter)) {
+            self.0.drain(..(self.0.len() + 1).saturating_sub(MAX_SHOWN_POSITION_COUNT));
+            self.0.push_back((cursor, filter.cloned()));
+        }
+    }
+
+    fn contains(&self, cursor: ChangeCursor, filter: &ChangeFilter) -> bool {
+        self.0.iter().any(|(shown, own_filter)| *shown == cursor && own_filter.as_ref().is_none_or(|own| own == filter))
+    }
+}
+
+impl Device {
+    /// Notes that an app may resume the changes of `filter`, or any if that is `None`, from the position of `cursor`.
+    pub(super) fn record_shown_position(&self, cursor: ChangeCursor, filter: Option<&ChangeFilter>) {
+        if self.has_forced_recovery() {
+            self.shown_positions.lock().insert(cursor, filter);
+        }
+    }
+
+    /// Adds the device's branch to a plain position, unless the device may have shown it only in an earlier branch.
+    pub(super) async fn resolve_cursor(
+        &self,
+        cursor: ChangeCursor,
+        filter: &ChangeFilter,
+    ) -> Result<ChangeCursor, ClientError> {
+        if cursor.branch.is_some() {
+            return Ok(cursor);
+        }
+        if !self.has_forced_recovery() {
+            return Ok(ChangeCursor { branch: Some(0), ..cursor });
+        }
+        let (branch, reused_position) = self.call_engine(|engine| Ok(engine.machine.get_branch_history())).await?;
+        let resolved = ChangeCursor { branch: Some(branch), ..cursor };
+        let is_current = cursor.position > reused_position || self.shown_positions.lock().contains(resolved, filter);
+        if is_current { Ok(resolved) } else { cursor.check_branch(branch).map(|()| resolved) }
+    }
+
+    fn has_forced_recovery(&self) -> bool {
+        self.get_epoch().generation > 0
+    }
+}
