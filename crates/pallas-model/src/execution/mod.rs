@@ -1,12 +1,15 @@
 //! Answers queries from one state of the log. The server's store and the simulator share this code.
 
+mod empty_ranges;
 mod memory_log;
 mod pagination;
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
-use pallas_codec::entry::{LogEntry, RecordKey, WriteId, WritePosition};
+use pallas_codec::entry::{LogEntry, Operation, RecordKey, WriteId, WritePosition};
 
+pub use self::empty_ranges::EmptyRanges;
+use self::empty_ranges::RowSkipper;
 pub use self::memory_log::answer_from_log;
 use self::pagination::collect_page;
 use crate::erasure::ErasureIndex;
@@ -17,9 +20,9 @@ use crate::record::{LogReader, get_prefix_end};
 use pallas_wire::attachment::Attachment;
 use pallas_wire::collection::{ATTACHMENT_COLLECTION, INDEX_COLLECTION, RESOLVED_CONFLICT_COLLECTION};
 use pallas_wire::identity::Access;
-use pallas_wire::index::{IndexCondition, IndexCursor, IndexDefinition};
+use pallas_wire::index::{IndexCondition, IndexCursor, IndexDefinition, IndexTerm};
 use pallas_wire::query::{
-    ChangeFilter, Conflict, Query, QueryError, QueryResult, Record, RecordUpdate, Selection, SortOrder,
+    ChangeFilter, Conflict, Page, Query, QueryError, QueryResult, Record, RecordUpdate, Selection, SortOrder,
 };
 use pallas_wire::write::Receipt;
 
@@ -50,6 +53,11 @@ pub trait QuerySource: LogReader {
         0
     }
 
+    /// Returns where queries remember the rows that they need not read again, if they may.
+    fn get_empty_ranges(&self) -> Option<&EmptyRanges> {
+        None
+    }
+
     fn find_index(&self, name: &str) -> Result<Option<IndexDefinition>, Self::Error> {
         let record = read_current(self, &create_key(INDEX_COLLECTION, name))?;
         Ok(record.and_then(|record| parse_index_definition(&record.value).ok()))
@@ -71,7 +79,6 @@ pub fn execute_query<S: QuerySource + ?Sized>(
     query: &Query,
     access: &Access,
 ) -> Result<Result<QueryResult, QueryError>, S::Error> {
-    let is_visible = |filter: &ChangeFilter, key: &RecordKey| filter.matches_key(key) && access.can_read_key(key);
     let erasures = source.get_erasures();
     Ok(Ok(match *query {
         Query::Position => QueryResult::Position,
@@ -83,9 +90,8 @@ pub fn execute_query<S: QuerySource + ?Sized>(
                 let reason = format!("position {} is beyond the last saved position, {}", as_of.0, last.0);
                 return Ok(Err(QueryError::Invalid(reason)));
             }
-            let keys = scan_prefix(source, collection, prefix, after.as_deref(), order);
-            let read_row = |key: RecordKey| read_record(source, &key, as_of).map(|record| (key.id, record));
-            QueryResult::Records(collect_page(source, keys, limit, read_row)?)
+            let selection = KeySelection { collection, prefix, after: after.as_deref(), order };
+            QueryResult::Records(list_records(source, selection, limit, as_of)?)
         }
         Query::History { ref key, after, limit } => {
             let entries = source.scan_history(key, after);
@@ -94,15 +100,13 @@ pub fn execute_query<S: QuerySource + ?Sized>(
         }
         Query::Changes { ref filter, after, limit } => {
             let read_row = |entry: LogEntry| {
-                Ok((entry.position, is_visible(filter, &entry.key).then(|| erasures.mask_entry(entry))))
+                let is_visible = filter.matches_key(&entry.key) && access.can_read_key(&entry.key);
+                Ok((entry.position, is_visible.then(|| erasures.mask_entry(entry))))
             };
             QueryResult::Entries(collect_page(source, source.scan_changes(filter, after), limit, read_row)?)
         }
         Query::Conflicts { ref filter, after, limit } => {
-            QueryResult::Conflicts(collect_page(source, source.scan_conflicts(filter, after), limit, |entry| {
-                let entry = erasures.mask_entry(entry);
-                Ok((entry.position, if is_visible(filter, &entry.key) { read_conflict(source, entry)? } else { None }))
-            })?)
+            QueryResult::Conflicts(list_conflicts(source, filter, access, after, limit)?)
         }
         Query::Index { ref name, ref condition, ref after, limit, order } => {
             return match resolve_index(source.find_index(name)?, name, condition) {
@@ -174,33 +178,82 @@ fn is_attachment_removed<S: QuerySource + ?Sized>(
         || source.read_key_state(&record_key, as_of)?.get_deletion_position().is_some())
 }
 
-/// Returns `None` if `entry` is resolved, or is the marker of a resolution that failed.
-fn read_conflict<S: QuerySource + ?Sized>(source: &S, entry: LogEntry) -> Result<Option<Conflict>, S::Error> {
+/// Returns false if `entry` is resolved, or is the marker of a resolution that failed.
+fn is_conflict_open<S: QuerySource + ?Sized>(source: &S, entry: &LogEntry) -> Result<bool, S::Error> {
     let marker_key = create_key(RESOLVED_CONFLICT_COLLECTION, &entry.position.0.to_string());
-    if entry.key.collection == RESOLVED_CONFLICT_COLLECTION || read_current(source, &marker_key)?.is_some() {
-        return Ok(None);
-    }
-    Ok(Some(Conflict { previous: read_record(source, &entry.key, WritePosition(entry.position.0 - 1))?, entry }))
+    Ok(entry.key.collection != RESOLVED_CONFLICT_COLLECTION && read_current(source, &marker_key)?.is_none())
 }
 
-fn scan_prefix<'a, S: QuerySource + ?Sized>(
-    source: &'a S,
+fn list_conflicts<S: QuerySource + ?Sized>(
+    source: &S,
+    filter: &ChangeFilter,
+    access: &Access,
+    after: WritePosition,
+    limit: u32,
+) -> Result<Page<Conflict, WritePosition>, S::Error> {
+    let find_rows = |marker: &LogEntry| {
+        let position = marker.key.id.parse().ok().filter(|_| marker.operation == Operation::Delete);
+        Ok(Vec::from_iter(position.map(WritePosition)))
+    };
+    let scan_key = (filter.collection.clone(), filter.id_prefix.clone());
+    let stored = source.get_empty_ranges().map(|ranges| (&ranges.conflicts, scan_key));
+    let skipper = RowSkipper::new(source, stored, RESOLVED_CONFLICT_COLLECTION, &find_rows);
+    let seek = |start: WritePosition| Some(source.scan_conflicts(filter, WritePosition(start.0 - 1)));
+    let entries = source.scan_conflicts(filter, after);
+    let entries = skipper.filter_rows(entries, SortOrder::Ascending, |entry| &entry.position, seek);
+    let erasures = source.get_erasures();
+    let page = collect_page(source, entries, limit, |entry| {
+        let (position, entry) = (entry.position, erasures.mask_entry(entry));
+        if !filter.matches_key(&entry.key) || !is_conflict_open(source, &entry)? {
+            skipper.record_empty_row(&position);
+            return Ok((position, None));
+        }
+        if !access.can_read_key(&entry.key) {
+            return Ok((position, None));
+        }
+        let previous = read_record(source, &entry.key, WritePosition(position.0 - 1))?;
+        Ok((position, Some(Conflict { entry, previous })))
+    })?;
+    skipper.store_ranges().map(|()| page)
+}
+
+struct KeySelection<'a> {
     collection: &'a str,
     prefix: &'a str,
     after: Option<&'a str>,
     order: SortOrder,
-) -> impl Iterator<Item = Result<RecordKey, S::Error>> {
+}
+
+fn list_records<S: QuerySource + ?Sized>(
+    source: &S,
+    KeySelection { collection, prefix, after, order }: KeySelection<'_>,
+    limit: u32,
+    as_of: WritePosition,
+) -> Result<Page<Record, String>, S::Error> {
+    // An attachment also returns with its record, which is in another collection.
+    let can_skip = as_of == source.get_last_position() && collection != ATTACHMENT_COLLECTION;
+    let stored = source.get_empty_ranges().filter(|_| can_skip).map(|ranges| (&ranges.records, collection.to_owned()));
+    let find_rows =
+        |entry: &LogEntry| Ok(Vec::from_iter((entry.operation == Operation::Put).then(|| entry.key.clone())));
+    let skipper = RowSkipper::new(source, stored, collection, &find_rows);
     let first_id = match order {
         SortOrder::Ascending => prefix.to_owned(),
         SortOrder::Descending => get_prefix_end(prefix),
     };
     let start_id = after.filter(|after| order.compare(*after, &first_id).is_gt()).unwrap_or(&first_id);
-    source
-        .scan_keys(create_key(collection, start_id), order)
-        .skip_while(move |key| key.as_ref().is_ok_and(|key| key.collection == collection && Some(&*key.id) == after))
-        .take_while(move |key| {
-            key.as_ref().map_or(true, |key| key.collection == collection && key.id.starts_with(prefix))
-        })
+    let keys = source.scan_keys(create_key(collection, start_id), order);
+    let keys = skipper
+        .filter_rows(keys, order, |key| key, |start| Some(source.scan_keys(start, order)))
+        .skip_while(|key| key.as_ref().is_ok_and(|key| key.collection == collection && Some(&*key.id) == after))
+        .take_while(|key| key.as_ref().map_or(true, |key| key.collection == collection && key.id.starts_with(prefix)));
+    let page = collect_page(source, keys, limit, |key| {
+        let record = read_record(source, &key, as_of)?;
+        if record.is_none() {
+            skipper.record_empty_row(&key);
+        }
+        Ok((key.id, record))
+    })?;
+    skipper.store_ranges().map(|()| page)
 }
 
 fn scan_collections<S: QuerySource + ?Sized>(
@@ -234,11 +287,22 @@ fn list_matches<S: QuerySource + ?Sized>(
 ) -> Result<Result<QueryResult, QueryError>, S::Error> {
     let after = after.map(|after| IndexCursor { term: after.term.to_row_term(), id: after.id.clone() });
     let after = after.as_ref();
+    let find_rows = |entry: &LogEntry| {
+        let mut terms = definition.extract_terms(&entry.value);
+        if entry.operation == Operation::Increment && !terms.is_empty() {
+            let record = read_current(source, &entry.key)?;
+            terms = record.map(|record| definition.extract_terms(&record.value)).unwrap_or_default();
+        }
+        Ok(terms.into_iter().map(|term| IndexCursor { term, id: entry.key.id.clone() }).collect())
+    };
+    let stored = source.get_empty_ranges().map(|ranges| (&ranges.index_rows, definition.clone()));
+    let skipper = RowSkipper::new(source, stored, &definition.collection, &find_rows);
     let scan_range = |range: &TermRange| {
         let term = if order == SortOrder::Ascending { &range.start } else { &range.end };
         let (first, range) = (IndexCursor { term: term.clone(), id: String::new() }, range.clone());
         let start = after.filter(|after| order.compare(*after, &first).is_gt()).cloned().unwrap_or(first);
-        let rows = source.scan_index(name, start, order)?;
+        let seek = move |start| source.scan_index(name, start, order);
+        let rows = skipper.filter_rows(seek(start)?, order, |row| row, seek);
         let rows = rows.take_while(move |row| row.as_ref().map_or(true, |row| range.contains(&row.term)));
         Some(rows.skip_while(move |row| row.as_ref().is_ok_and(|row| Some(row) == after)))
     };
@@ -249,17 +313,27 @@ fn list_matches<S: QuerySource + ?Sized>(
         scans.reverse();
     }
     // A record has a row for each of its terms, but is read only for the first and for the one that lists it.
-    let mut listed_terms = HashMap::new();
+    let mut unlisted_records = HashMap::<String, (Option<IndexTerm>, HashSet<IndexTerm>)>::new();
+    let mut listed_ids = HashSet::new();
     let page = collect_page(source, scans.into_iter().flatten(), limit, |row| {
-        if listed_terms.get(&row.id).is_some_and(|term: &Option<_>| term.as_ref() != Some(&row.term)) {
-            return Ok((row, None));
+        let is_known = unlisted_records.get(&row.id).is_some_and(|(term, _)| term.as_ref() != Some(&row.term));
+        if !is_known && !listed_ids.contains(&row.id) {
+            let record = read_current(source, &create_key(&definition.collection, &row.id))?;
+            let value = record.as_ref().map(|record| &record.value);
+            let listed_term = value.and_then(|value| definition.find_matching_term(value, &matcher));
+            if listed_term.as_ref() == Some(&row.term) {
+                listed_ids.insert(row.id.clone());
+                return Ok((row, record));
+            }
+            let terms = value.into_iter().flat_map(|value| definition.extract_terms(value)).collect();
+            unlisted_records.insert(row.id.clone(), (listed_term, terms));
         }
-        let record = read_current(source, &create_key(&definition.collection, &row.id))?;
-        let term = record.as_ref().and_then(|record| definition.find_matching_term(&record.value, &matcher));
-        let record = record.filter(|_| term.as_ref() == Some(&row.term));
-        listed_terms.insert(row.id.clone(), term);
-        Ok((row, record))
+        if unlisted_records.get(&row.id).is_some_and(|(_, terms)| !terms.contains(&row.term)) {
+            skipper.record_empty_row(&row);
+        }
+        Ok((row, None))
     })?;
+    skipper.store_ranges()?;
     Ok(Ok(QueryResult::Matches(page, definition)))
 }
 

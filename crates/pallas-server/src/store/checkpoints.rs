@@ -1,7 +1,10 @@
 //! Cached results of replays, so that a read replays only the patches and increments since the last one.
 
+use std::sync::Arc;
+
 use pallas_codec::entry::{RecordKey, WritePosition};
 use pallas_codec::versioned::Format;
+use pallas_model::execution::EmptyRanges;
 use pallas_model::record::KeyState;
 
 use super::cache::SizedCache;
@@ -27,25 +30,33 @@ pub(super) fn get_value_size(state: &KeyState) -> usize {
 }
 
 /// Valid for all views of one history, whatever its segments are.
-pub(super) struct Checkpoints(SizedCache<RecordKey, Checkpoint>);
+pub(super) struct Checkpoints {
+    states: SizedCache<RecordKey, Checkpoint>,
+    pub empty_ranges: Arc<EmptyRanges>,
+}
 
 impl Default for Checkpoints {
     fn default() -> Self {
-        Self(SizedCache::new(CACHE_BYTES))
+        Self { states: SizedCache::new(CACHE_BYTES), empty_ranges: Arc::default() }
     }
 }
 
 impl Checkpoints {
+    /// Returns checkpoints that share the empty ranges of these, and none of their states.
+    pub fn create_without_states(&self) -> Self {
+        Self { empty_ranges: self.empty_ranges.clone(), ..Self::default() }
+    }
+
     /// Returns the checkpoint of `key` unless it is after `as_of`, or else that of the empty log.
     pub fn find_checkpoint(&self, key: &RecordKey, as_of: WritePosition) -> Checkpoint {
-        self.0.get(key).filter(|cached| cached.position <= as_of).unwrap_or_default()
+        self.states.get(key).filter(|cached| cached.position <= as_of).unwrap_or_default()
     }
 
     pub fn insert_checkpoint(&self, key: &RecordKey, checkpoint: &Checkpoint) {
         // A read of an old state must not displace the checkpoint that reads of the current state depend on.
-        if self.0.get(key).is_none_or(|cached| cached.position < checkpoint.position) {
+        if self.states.get(key).is_none_or(|cached| cached.position < checkpoint.position) {
             let size = CHECKPOINT_OVERHEAD_BYTES + key.id.len() + get_value_size(&checkpoint.state);
-            self.0.insert(key.clone(), checkpoint.clone(), size as u64);
+            self.states.insert(key.clone(), checkpoint.clone(), size as u64);
         }
     }
 }

@@ -200,7 +200,9 @@ impl RecordStore {
                 self.shared.wait_for_view(|view| !view.is_index_building(name), INDEX_BUILD_TIMEOUT)
             }
             // Each conflict needs a past state, and the shared checkpoints keep only the newest of a record.
-            Query::Conflicts { .. } => Arc::new(View { checkpoints: Arc::default(), ..View::clone(&view) }),
+            Query::Conflicts { .. } => {
+                Arc::new(View { checkpoints: view.checkpoints.create_without_states().into(), ..View::clone(&view) })
+            }
             _ => view,
         }
     }

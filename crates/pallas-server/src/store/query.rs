@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use pallas_codec::entry::{LogEntry, ProducerId, RecordKey, WriteId, WritePosition};
 use pallas_model::erasure::ErasureIndex;
-use pallas_model::execution::{self, QuerySource};
+use pallas_model::execution::{self, EmptyRanges, QuerySource};
 use pallas_model::record::{KeyState, LogReader};
 use pallas_wire::collection::ATTACHMENT_COLLECTION;
 use pallas_wire::index::{IndexCursor, IndexDefinition};
@@ -77,6 +77,10 @@ impl QuerySource for View {
 
     fn get_decoded_bytes(&self) -> u64 {
         get_decoded_bytes() + get_replayed_bytes()
+    }
+
+    fn get_empty_ranges(&self) -> Option<&EmptyRanges> {
+        Some(&self.checkpoints.empty_ranges)
     }
 
     fn find_index(&self, name: &str) -> Result<Option<IndexDefinition>> {

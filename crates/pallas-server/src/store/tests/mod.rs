@@ -5,6 +5,7 @@ mod bulk_load;
 mod compact_blocks;
 mod damage;
 mod dictionaries;
+mod empty_ranges;
 mod erasure;
 mod external_values;
 pub(super) mod fixture;
