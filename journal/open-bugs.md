@@ -39,9 +39,7 @@ No fix was tried for these known issues:
 
 | Case | Reason |
 |---|---|
-| `closed_stream_skips_changes` | The same position can come from a list of either branch, and the two need different answers. It would have to name its branch, which breaks the apps that read an event's id as a number |
 | `deletion_hides_unseen_photo` | A deletion names only the version of its record, so the server cannot tell which attachments its author has seen |
-| `outgrown_subscription_starves_new` | A regression from 0.3.0, of the fix that keeps subscriptions on a full disk. `abandon_larger_subscription` runs only for a complete subscription |
 | `outbox_repeats_imported_history` | Admission reads no history, so it cannot recognise the imported copy of a write |
 | `a_rejected_creation_that_returns_out_of_order_hides_no_attachment` | The server, the caches and the exports would all need a new kind of deletion |
 | `check_misses_standby_fault` | No message carries a standby's fault to the server |

@@ -1,5 +1,5 @@
-"""Expected: changes that resume from before a forced recovery are refused, by a cursor or a plain position, because the new
-branch has other writes at those positions. The cursors and positions of the new branch work.
+"""Expected: changes that resume from before a forced recovery are refused, by a cursor or a plain position, because the
+new branch has other writes at those positions. The cursors and positions of the new branch work.
 """
 
 import json
@@ -20,6 +20,10 @@ def read_first_event(device: Node, last_event_id: str, prefix: str) -> dict[str,
             name, _, value = next(response).decode().partition(":")
             event[name] = value.strip()
     return event
+
+
+def read_first_id(device: Node, last_event_id: str) -> str:
+    return str(json.loads(read_first_event(device, last_event_id, "ward")["data"])["id"])
 
 
 def list_notes(device: Node) -> Any:
@@ -56,10 +60,10 @@ with Site(FAST_SEAL) as site:
 
     change = json.loads(new_event["data"])
     for cursor in (new_event["id"], change["cursor"], str(change["position"])):
-        check_equal(f"change after {cursor}", "ward-3", json.loads(read_first_event(reader, cursor, "ward")["data"])["id"])
+        check_equal(f"change after {cursor}", "ward-3", read_first_id(reader, cursor))
     page = list_notes(reader)
     doctor.save_write("PUT", "notes/ward-4", {})
-    check_equal("change after a list", "ward-4", json.loads(read_first_event(reader, str(page["position"]), "ward")["data"])["id"])
+    check_equal("change after a list", "ward-4", read_first_id(reader, str(page["position"])))
     reader.kill()
     reader.start()
-    check_equal("change after a restart", "ward-4", json.loads(read_first_event(reader, page["cursor"], "ward")["data"])["id"])
+    check_equal("change after a restart", "ward-4", read_first_id(reader, page["cursor"]))
