@@ -33,7 +33,7 @@ these by reading or saw them once, and none has a test.
 - With `--defer-attachments`, a rebuild frees an older copy before the new one is complete. `has_safe_margin` trusts holders with silent damage.
 - After an order has given up attachments, `export` does not warn that they lack their bytes.
 - In two runs of one random history, an import and a salvage dropped three of an attachment's four listed overwrites.
-- The import of a history revives erased empty attachments. A drill passes on a deposed server with nothing sealed. A former primary's export may include discarded batches.
+- A drill passes on a deposed server with nothing sealed. A former primary's export may include discarded batches.
 
 No fix was tried for these known issues:
 

@@ -315,7 +315,9 @@ impl<'a> Comparison<'a> {
                 continue;
             }
             let chunk_keys = list_chunk_keys(attachment);
-            let mut chunks = chunk_keys.clone().filter_map(|key| self.records.get(&hash_key(&key)));
+            // An empty attachment has only its progress record.
+            let upload_keys = chunk_keys.clone().chain([attachment.create_progress_key()]);
+            let mut chunks = upload_keys.filter_map(|key| self.records.get(&hash_key(&key)));
             let is_erased = chunks.any(RecordComparison::ends_with_deletion);
             let absent_keys = chunk_keys.filter(|key| !self.records.contains_key(&hash_key(key)));
             let summaries = request_for_keys(absent_keys, |keys| self.client.summarize_records(keys))?;

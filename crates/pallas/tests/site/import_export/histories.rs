@@ -73,6 +73,7 @@ fn a_history_publishes_no_attachment_whose_bytes_were_erased() {
     let (site, _primary, devices) = Site::start(7);
     devices[0].save_write("PUT", "patients/1", &json!({}));
     devices[0].save_attachment("patients/1/attachments/photo", b"image".to_vec());
+    devices[0].save_attachment("patients/1/attachments/empty", Vec::new());
     devices[0].save_write("DELETE", "patients/1", &Value::Null);
     site.run_command("erase --fleet-dir fleet --site north --data-dir primary --deleted-attachments --older-than 0s");
     site.run_command("export --data-dir primary --history --output history");
