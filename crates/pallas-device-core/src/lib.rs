@@ -33,6 +33,7 @@ mod subscriptions;
 #[cfg(test)]
 mod tests;
 mod upload;
+mod work_budget;
 
 use pallas_codec::entry::{WriteId, WritePosition};
 use pallas_wire::client_message::SiteState;

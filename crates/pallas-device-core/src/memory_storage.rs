@@ -26,6 +26,8 @@ pub struct MemoryStorage {
     pub has_lost_rows: bool,
     #[cfg(test)]
     pub outbox_read_count: std::cell::Cell<usize>,
+    #[cfg(test)]
+    pub read_count: std::cell::Cell<usize>,
     pub needs_fsync: bool,
     pub has_superseding_change: bool,
 }
@@ -46,6 +48,8 @@ impl Storage for MemoryStorage {
     fn get(&self, table: Table, key: &[u8]) -> Result<Option<Bytes>, StorageError> {
         #[cfg(test)]
         self.outbox_read_count.update(|count| count + usize::from(table == Table::Outbox));
+        #[cfg(test)]
+        self.read_count.update(|count| count + 1);
         let key = (table, key.to_vec());
         if self.corrupt_keys.contains(&key) { Err(StorageError::Corrupt) } else { Ok(self.entries.get(&key).cloned()) }
     }

@@ -27,13 +27,6 @@ pub struct Snapshot {
     pub outbox_end_index: u64,
 }
 
-impl Snapshot {
-    /// Splits the ascending `writes` into those that the prefix includes, and the later ones.
-    pub fn split_writes(self, writes: &[RecordWrite]) -> (&[RecordWrite], &[RecordWrite]) {
-        writes.split_at(writes.partition_point(|write| write.outbox_index < self.outbox_end_index))
-    }
-}
-
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum CachedState {
     #[default]
@@ -155,6 +148,21 @@ pub struct RecordWrite {
 }
 
 impl RecordWrite {
+    /// `changes` are those of one record, each with its offset among the `change_count` of the write.
+    pub fn new(
+        outbox_index: u64,
+        receipt: Option<Receipt>,
+        change_count: usize,
+        changes: Vec<(usize, Change)>,
+    ) -> Self {
+        let find_position = |later_count: usize| {
+            receipt.map(|receipt| WritePosition(receipt.position.0.saturating_sub(later_count as u64)))
+        };
+        let changes = changes.into_iter().map(|(offset, change)| (change, find_position(change_count - 1 - offset)));
+        let (preceding_position, is_batch) = (find_position(change_count), change_count > 1);
+        Self { outbox_index, receipt, preceding_position, is_batch, changes: changes.collect() }
+    }
+
     /// Yields nothing for a write that is known to have had no effect.
     pub fn list_changes(&self) -> impl Iterator<Item = &Change> {
         self.changes
@@ -175,11 +183,15 @@ impl RecordWrite {
     /// Returns whether the overlay of this write has the same result on every state.
     pub fn replaces_any_state(&self) -> bool {
         match self.receipt {
-            Some(_) => self.find_replacement_position().is_some(),
+            Some(_) => self.has_replaced_record(),
             None => self.list_changes().all(|change| {
                 matches!(change.operation, Operation::Put | Operation::Delete) && change.if_version.is_none()
             }),
         }
+    }
+
+    pub fn has_replaced_record(&self) -> bool {
+        self.find_replacement_position().is_some()
     }
 
     /// Returns the position of the last `put` or `delete`, if the write is saved and took effect.
@@ -191,24 +203,21 @@ impl RecordWrite {
 
 /// Splits the write at `outbox_index` by record.
 pub fn split_write(outbox_index: u64, write: &Write, receipt: Option<Receipt>) -> BTreeMap<RecordKey, RecordWrite> {
-    let find_position =
-        |later_count| receipt.map(|receipt| WritePosition(receipt.position.0.saturating_sub(later_count)));
-    let (mut parts, preceding_position) = (BTreeMap::new(), find_position(write.position_count()));
-    for (change, later_count) in write.changes.iter().zip((0..write.position_count()).rev()) {
-        let is_batch = write.changes.len() > 1;
-        let empty_part = RecordWrite { outbox_index, receipt, preceding_position, is_batch, changes: Vec::new() };
-        parts
-            .entry(change.key.clone())
-            .or_insert(empty_part)
-            .changes
-            .push((change.clone(), find_position(later_count)));
+    let mut parts = BTreeMap::<RecordKey, Vec<_>>::new();
+    for (offset, change) in write.changes.iter().enumerate() {
+        parts.entry(change.key.clone()).or_default().push((offset, change.clone()));
     }
-    parts
+    let create_part = |changes| RecordWrite::new(outbox_index, receipt, write.changes.len(), changes);
+    parts.into_iter().map(|(key, changes)| (key, create_part(changes))).collect()
 }
 
 impl CacheEntry {
     pub fn new(key: RecordKey, state: CachedState, snapshot: Snapshot) -> Self {
         Self { key, state, snapshot, ..Self::default() }
+    }
+
+    pub fn get_value_size(&self) -> usize {
+        self.state.value().map_or(0, Bytes::len)
     }
 
     /// Returns whether the entry says nothing about its record.
@@ -284,7 +293,9 @@ impl CacheEntry {
         {
             self.snapshot.outbox_end_index = self.snapshot.outbox_end_index.min(write.outbox_index);
         }
-        self.apply_valid_writes(self.snapshot.split_writes(writes).1);
+        self.apply_valid_writes(
+            &writes[writes.partition_point(|write| write.outbox_index < self.snapshot.outbox_end_index)..],
+        );
     }
 
     /// Applies all `writes` in one pass over the value. If that fails, it bisects them to skip those that conflict.

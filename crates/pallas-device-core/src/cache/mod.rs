@@ -9,6 +9,7 @@ mod format;
 mod lost_marks;
 mod overflow;
 mod row_index;
+mod scan;
 mod selector;
 mod subscription;
 mod subscription_set;
@@ -18,7 +19,6 @@ use std::collections::BTreeMap;
 
 use pallas_codec::entry::{RecordKey, WritePosition};
 use pallas_wire::identity::Access;
-use pallas_wire::index::IndexCursor;
 use rand::Rng;
 
 pub(super) use self::entry::{
@@ -26,7 +26,9 @@ pub(super) use self::entry::{
 };
 use self::evictions::Evictions;
 use self::lost_marks::LostMarks;
+pub(super) use self::row_index::MAX_INDEX_COUNT;
 use self::row_index::RowIndex;
+use self::scan::Scan;
 pub(super) use self::selector::{PageRange, Selector, create_id_row};
 pub(super) use self::subscription::{Phase, Slot, Subscription};
 use super::rows::{load_row, store_row};
@@ -49,8 +51,11 @@ pub(super) struct Cache {
     /// The number of subscriptions that this opening has loaded or created.
     created_count: u64,
     pub evictions: Evictions,
-    /// `None` until the first list.
+    /// `None` until it is needed.
     row_index: Option<RowIndex>,
+    scan: Option<Scan>,
+    /// Has every bit that a row of [`Table::Subscribed`] has, also those of ended subscriptions.
+    stored_mask: u64,
     lost_marks: LostMarks,
     /// The marks for which the store had no space. They replace those of the stored rows.
     unstored_marks: BTreeMap<tables::RowKey, entry::ReadMarks>,
@@ -80,12 +85,16 @@ impl Cache {
             cache.clear_entries(storage)?;
         } else if !has_progress {
             cache.restart_subscriptions(storage)?;
+        } else {
+            // The first page or update would otherwise wait for this.
+            cache.stored_mask = u64::MAX;
+            cache.start_scan(true);
         }
         Ok(cache)
     }
 
     pub fn clear_entries(&mut self, storage: &mut dyn Storage) -> Result<(), StorageError> {
-        self.row_index = None;
+        (self.row_index, self.scan) = (None, None);
         self.unstored_marks.clear();
         self.evictions.clear(storage)?;
         self.set_erased_position(storage, WritePosition::default())?;
@@ -105,7 +114,6 @@ impl Cache {
                 storage.delete(Table::Subscribed, &[slot.0])?;
             }
         }
-        self.row_index = None;
         for table in [Table::Subscribed, Table::Cache] {
             self.visit_entries(storage, table, |cache, storage, entry| {
                 if access.can_read_key(&entry.key) {
@@ -160,34 +168,6 @@ impl Cache {
         self.store_entry(storage, &previous, entry)
     }
 
-    /// Returns the first row of `range` past `previous`. Every cached record has its row, but a row may be outdated.
-    pub fn find_next_row(
-        &mut self,
-        storage: &mut dyn Storage,
-        range: &PageRange,
-        previous: Option<&IndexCursor>,
-    ) -> Result<Option<IndexCursor>, StorageError> {
-        let mut row_index = self.row_index.take().map_or_else(|| self.build_row_index(storage), Ok)?;
-        for id in range.selector.index().map(|definition| row_index.add_index(definition)).unwrap_or_default() {
-            self.load_stored_entry(storage, &range.selector.create_key(&id))?
-                .inspect(|entry| row_index.insert_entry(entry));
-        }
-        Ok(self.row_index.insert(row_index).find_next_row(range, previous))
-    }
-
-    /// Returns the key of each row of `range`, as [`Self::find_next_row`] yields them.
-    pub fn list_row_keys(
-        &mut self,
-        storage: &mut dyn Storage,
-        range: &PageRange,
-    ) -> Result<Vec<RecordKey>, StorageError> {
-        let (mut keys, mut previous_row) = (Vec::new(), None);
-        while let Some(row) = self.find_next_row(storage, range, previous_row.as_ref())? {
-            keys.push(range.selector.create_key(&previous_row.insert(row).id));
-        }
-        Ok(keys)
-    }
-
     /// Returns what remains known of `key` without any subscription.
     pub fn load_own_entry(&mut self, storage: &mut dyn Storage, key: &RecordKey) -> Result<CacheEntry, StorageError> {
         let mut entry = self.load_stored_entry(storage, key)?.unwrap_or_else(|| {
@@ -209,17 +189,6 @@ impl Cache {
             entry.snapshot = self.evictions.get_floor();
         }
         entry
-    }
-
-    fn build_row_index(&mut self, storage: &mut dyn Storage) -> Result<RowIndex, StorageError> {
-        let mut row_index = RowIndex::default();
-        for table in [Table::Subscribed, Table::Cache] {
-            self.visit_entries(storage, table, |_, _, entry| {
-                row_index.insert_entry(&entry);
-                Ok(())
-            })?;
-        }
-        Ok(row_index)
     }
 
     /// Has all markers applied again.
@@ -257,6 +226,7 @@ impl Cache {
 
     fn restart_subscriptions(&mut self, storage: &mut dyn Storage) -> Result<(), StorageError> {
         self.subscriptions.values_mut().for_each(Subscription::reset_progress);
+        self.stored_mask = 0;
         self.clear_table(storage, Table::Subscribed)
     }
 }

@@ -205,7 +205,7 @@ impl Cache {
         }
         self.visit_entries(storage, Table::Subscribed, |_, _, entry| {
             for (_, size) in sizes.iter_mut().filter(|(slot, _)| slot.is_in_mask(entry.subscription_mask)) {
-                *size += entry.state.value().map_or(0, |value| value.len() as u64);
+                *size += entry.get_value_size() as u64;
             }
             Ok(())
         })?;

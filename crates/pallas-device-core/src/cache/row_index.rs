@@ -1,22 +1,33 @@
-//! The order of the cached records. Row keys are hashes, so it is built by a scan at its first use, and kept in memory.
+//! The order of the cached records. Row keys are hashes, so it is built by a [scan](super::scan), and kept in memory.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound;
 
+use pallas_codec::entry::RecordKey;
 use pallas_model::index::IndexEvaluation;
 use pallas_wire::index::{IndexCursor, IndexDefinition};
-use pallas_wire::query::SortOrder;
 
+use super::Cache;
 use super::entry::CacheEntry;
 use super::selector::{PageRange, Selector, create_id_row};
+use crate::storage::{Storage, StorageError};
+use crate::work_budget::WorkBudget;
 
 /// An app may define any number of indexes over time, but uses few.
-const MAX_INDEX_COUNT: usize = 32;
+pub const MAX_INDEX_COUNT: usize = 32;
 
 /// Has the rows of every cached record, and possibly outdated ones.
 #[derive(Debug, Default)]
 pub(super) struct RowIndex {
     by_collection: BTreeMap<String, BTreeSet<IndexCursor>>,
-    by_index: BTreeMap<IndexDefinition, BTreeSet<IndexCursor>>,
+    by_index: BTreeMap<IndexDefinition, IndexRows>,
+}
+
+#[derive(Debug)]
+struct IndexRows {
+    rows: BTreeSet<IndexCursor>,
+    /// The start of the ids whose rows may be missing, or `None` once there are none.
+    unread_start: Option<Bound<IndexCursor>>,
 }
 
 impl RowIndex {
@@ -28,40 +39,111 @@ impl RowIndex {
         self.visit_rows(entry, |rows, row| _ = rows.remove(&row));
     }
 
-    /// Starts to keep the rows of `definition`. Returns the ids of the records that the caller must insert again.
-    pub fn add_index(&mut self, definition: &IndexDefinition) -> Vec<String> {
-        if self.by_index.contains_key(definition) {
-            return Vec::new();
+    /// Returns the next record that the caller must pass to [`Self::insert_terms`].
+    fn find_unread_id(&mut self, definition: &IndexDefinition) -> Option<String> {
+        if !self.by_index.contains_key(definition) {
+            if self.by_index.len() == MAX_INDEX_COUNT {
+                self.by_index.clear();
+            }
+            let rows = IndexRows { rows: BTreeSet::new(), unread_start: Some(Bound::Unbounded) };
+            self.by_index.insert(definition.clone(), rows);
         }
-        if self.by_index.len() == MAX_INDEX_COUNT {
-            self.by_index.clear();
-        }
-        self.by_index.insert(definition.clone(), BTreeSet::new());
-        self.by_collection.get(&definition.collection).into_iter().flatten().map(|row| row.id.clone()).collect()
+        let unread_start = &mut self.by_index.get_mut(definition)?.unread_start;
+        let start = unread_start.take()?;
+        let row = self.by_collection.get(&definition.collection)?.range((start, Bound::Unbounded)).next()?;
+        *unread_start = Some(Bound::Excluded(row.clone()));
+        Some(row.id.clone())
     }
 
-    /// Returns the first row of `range` past `previous`.
-    pub fn find_next_row(&self, range: &PageRange, previous: Option<&IndexCursor>) -> Option<IndexCursor> {
-        let rows = match &range.selector {
-            Selector::Prefix { collection, .. } => self.by_collection.get(collection)?,
-            Selector::Index { definition, .. } => self.by_index.get(definition)?,
-        };
-        let row = range.list_intervals(previous.or(range.after.as_ref())).into_iter().find_map(|interval| match range
-            .order
-        {
-            SortOrder::Ascending => rows.range(interval).next(),
-            SortOrder::Descending => rows.range(interval).next_back(),
-        });
-        row.filter(|row| !range.is_past_end(row)).cloned()
+    fn insert_terms(&mut self, definition: &IndexDefinition, entry: &CacheEntry) {
+        if let Some(index) = self.by_index.get_mut(definition) {
+            index.rows.extend(list_index_rows(definition, entry));
+        }
+    }
+
+    fn get_rows(&self, selector: &Selector) -> Option<&BTreeSet<IndexCursor>> {
+        match selector {
+            Selector::Prefix { collection, .. } => self.by_collection.get(collection),
+            Selector::Index { definition, .. } => Some(&self.by_index.get(definition)?.rows),
+        }
     }
 
     fn visit_rows(&mut self, entry: &CacheEntry, visit_row: fn(&mut BTreeSet<IndexCursor>, IndexCursor)) {
-        let (Some(value), key) = (entry.state.value(), &entry.key) else { return };
+        let (Some(_), key) = (entry.state.value(), &entry.key) else { return };
         visit_row(self.by_collection.entry(key.collection.clone()).or_default(), create_id_row(key.id.clone()));
-        for (definition, rows) in self.by_index.iter_mut().filter(|(index, _)| index.collection == key.collection) {
-            for term in definition.extract_terms(value) {
-                visit_row(rows, IndexCursor { term, id: key.id.clone() });
+        for (definition, index) in self.by_index.iter_mut().filter(|(index, _)| index.collection == key.collection) {
+            list_index_rows(definition, entry).for_each(|row| visit_row(&mut index.rows, row));
+        }
+    }
+}
+
+fn list_index_rows(definition: &IndexDefinition, entry: &CacheEntry) -> impl Iterator<Item = IndexCursor> {
+    let terms = entry.state.value().map(|value| definition.extract_terms(value)).unwrap_or_default();
+    terms.into_iter().map(|term| IndexCursor { term, id: entry.key.id.clone() })
+}
+
+impl Cache {
+    /// Indexes the cached records by id and by `definition`, and returns whether `budget` sufficed for all.
+    pub fn index_rows(
+        &mut self,
+        storage: &mut dyn Storage,
+        definition: Option<&IndexDefinition>,
+        budget: &mut WorkBudget,
+    ) -> Result<bool, StorageError> {
+        if !self.index_ids(storage, budget)? {
+            return Ok(false);
+        }
+        let Some(definition) = definition else { return Ok(true) };
+        while !budget.is_spent() {
+            let Some(id) = self.row_index.as_mut().and_then(|index| index.find_unread_id(definition)) else {
+                return Ok(true);
+            };
+            let entry =
+                self.load_stored_entry(storage, &RecordKey { collection: definition.collection.clone(), id })?;
+            budget.record_row(entry.as_ref().map_or(0, CacheEntry::get_value_size));
+            if let (Some(row_index), Some(entry)) = (&mut self.row_index, entry) {
+                row_index.insert_terms(definition, &entry);
             }
         }
+        Ok(false)
+    }
+
+    /// Returns the first row of `range` past `previous`. Every cached record has its row, but a row may be outdated.
+    pub fn find_next_row(
+        &mut self,
+        storage: &mut dyn Storage,
+        range: &PageRange,
+        previous: Option<&IndexCursor>,
+    ) -> Result<Option<IndexCursor>, StorageError> {
+        self.index_rows(storage, range.selector.index(), &mut WorkBudget::create_unlimited())?;
+        let rows = self.row_index.as_ref().and_then(|row_index| row_index.get_rows(&range.selector));
+        Ok(rows.and_then(|rows| range.find_next_row(previous, |interval| rows.range(interval).cloned())))
+    }
+
+    /// Returns the key of each row of `range`, as [`Self::find_next_row`] yields them.
+    pub fn list_row_keys(
+        &mut self,
+        storage: &mut dyn Storage,
+        range: &PageRange,
+    ) -> Result<Vec<RecordKey>, StorageError> {
+        let (mut keys, mut previous_row) = (Vec::new(), None);
+        while let Some(row) = self.find_next_row(storage, range, previous_row.as_ref())? {
+            keys.push(range.selector.create_key(&previous_row.insert(row).id));
+        }
+        Ok(keys)
+    }
+
+    /// Returns those keys of the cached values that `is_included` accepts. It reads no row once they are indexed.
+    pub fn filter_keys(
+        &mut self,
+        storage: &mut dyn Storage,
+        is_included: impl Fn(&RecordKey) -> bool,
+    ) -> Result<Vec<RecordKey>, StorageError> {
+        self.index_ids(storage, &mut WorkBudget::create_unlimited())?;
+        let keys =
+            self.row_index.iter().flat_map(|row_index| &row_index.by_collection).flat_map(|(collection, rows)| {
+                rows.iter().map(|row| RecordKey { collection: collection.clone(), id: row.id.clone() })
+            });
+        Ok(keys.filter(is_included).collect())
     }
 }

@@ -121,7 +121,26 @@ pub struct PageRange {
     pub last: Option<IndexCursor>,
 }
 
+type Interval = (Bound<IndexCursor>, Bound<IndexCursor>);
+
 impl PageRange {
+    /// Returns the range of all rows of `selector`.
+    pub fn from_selector(selector: Selector) -> Self {
+        Self { selector, order: SortOrder::Ascending, after: None, last: None }
+    }
+
+    /// Returns the first row past `previous`, of a sorted set from which `scan_rows` yields those in an interval.
+    pub fn find_next_row<Rows: DoubleEndedIterator<Item = IndexCursor>>(
+        &self,
+        previous: Option<&IndexCursor>,
+        scan_rows: impl Fn(Interval) -> Rows,
+    ) -> Option<IndexCursor> {
+        let mut scans = self.list_intervals(previous.or(self.after.as_ref())).into_iter().map(scan_rows);
+        let row =
+            scans.find_map(|mut rows| if self.order == SortOrder::Ascending { rows.next() } else { rows.next_back() });
+        row.filter(|row| !self.is_past_end(row))
+    }
+
     /// Returns the row of `entry` if it is in the range.
     pub fn find_row(&self, entry: &CacheEntry) -> Option<IndexCursor> {
         self.selector.find_row(entry).filter(|row| self.is_within_bounds(row))
@@ -136,12 +155,12 @@ impl PageRange {
         self.after.as_ref().is_none_or(|after| self.order.compare(row, after).is_gt()) && !self.is_past_end(row)
     }
 
-    pub fn is_past_end(&self, row: &IndexCursor) -> bool {
+    fn is_past_end(&self, row: &IndexCursor) -> bool {
         self.last.as_ref().is_some_and(|last| self.order.compare(row, last).is_gt())
     }
 
     /// Returns the intervals that hold the selection's rows past `after`, in `order`. None of them is inverted.
-    pub fn list_intervals(&self, after: Option<&IndexCursor>) -> Vec<(Bound<IndexCursor>, Bound<IndexCursor>)> {
+    fn list_intervals(&self, after: Option<&IndexCursor>) -> Vec<Interval> {
         let create_term_row = |term: &IndexTerm| IndexCursor { term: term.clone(), id: String::new() };
         let mut ranges = match &self.selector {
             Selector::Prefix { prefix, .. } => {

@@ -12,6 +12,7 @@ use super::subscription::{Phase, Progress, TEXT_MATCHING_RELEASE};
 use super::{Cache, CacheEntry, CachedState, PageRange, RecordWrite, Selector, Slot, Snapshot, Subscription};
 use crate::rows::{load_row, store_row};
 use crate::storage::{Storage, StorageError, Table};
+use crate::work_budget::WorkBudget;
 use crate::{ClientError, SubscriptionStatus};
 
 const SELECTIONS_KEY: &[u8] = b"subscriptions";
@@ -79,6 +80,13 @@ impl Cache {
         states.any(|(_, snapshot)| snapshot.position >= saved_position)
     }
 
+    /// Returns whether an index subscription has yet to reach `position`, and `is_changed` holds for its collection.
+    pub fn has_lagging_index(&self, position: WritePosition, is_changed: impl Fn(&str) -> bool) -> bool {
+        self.subscriptions.values().filter_map(Subscription::get_state).any(|(selector, snapshot)| {
+            snapshot.position < position && selector.index().is_some_and(|index| is_changed(&index.collection))
+        })
+    }
+
     /// Returns the mask of the subscriptions that must reach the saved `writes` before those leave the outbox. Until then,
     /// only the outbox shows that one may have moved its record into an index, or that a record of unknown state exists.
     pub fn find_awaited_subscriptions(
@@ -119,8 +127,7 @@ impl Cache {
         error: ClientError,
     ) -> Result<(), StorageError> {
         if !error.is_transient() && self.subscriptions[&slot].get_state().is_some() {
-            self.store_inferred_states(storage)?;
-            self.release_entries(storage, slot)?;
+            self.end_subscription(storage, slot)?;
         }
         self.get_subscription_mut(slot).error = Some(error);
         Ok(())
@@ -231,12 +238,13 @@ impl Cache {
                 subscription.overflow.cancel_delay();
                 return Ok(());
             }
-            self.store_inferred_states(storage)?;
-            self.release_entries(storage, slot)?;
+            self.end_subscription(storage, slot)?;
             self.subscriptions.remove(&slot);
         }
         let Some(selection) = selection else { return Ok(()) };
-        let slot = (0..Slot::COUNT).map(Slot).find(|slot| !self.subscriptions.contains_key(slot)).ok_or_else(|| {
+        let free_slots = (0..Slot::COUNT).map(Slot).filter(|slot| !self.subscriptions.contains_key(slot));
+        // A slot whose bit no row has can start without reading the rows.
+        let slot = free_slots.min_by_key(|slot| slot.is_in_mask(self.stored_mask)).ok_or_else(|| {
             ClientError::InvalidRequest(format!("a device has at most {} subscriptions; remove one", Slot::COUNT - 1))
         })?;
         let subscription = self.create_subscription(name.into(), selection);
@@ -258,6 +266,15 @@ impl Cache {
         })
     }
 
+    /// Resets a subscription. The scan makes its records evictable, in later transactions if there are many.
+    fn end_subscription(&mut self, storage: &mut dyn Storage, slot: Slot) -> Result<(), StorageError> {
+        let state = self.subscriptions[&slot].get_complete_state();
+        if state.is_some_and(|(selector, _)| selector.index().is_none()) {
+            self.store_inferred_states(storage)?;
+        }
+        self.start_release(storage, slot, WorkBudget::create_slice())
+    }
+
     /// Makes a subscription hold the cached records that are newer than its first page, at `position`.
     pub fn hold_newer_entries(
         &mut self,
@@ -265,7 +282,7 @@ impl Cache {
         selector: &Selector,
         position: WritePosition,
     ) -> Result<(), StorageError> {
-        let range = PageRange { selector: selector.clone(), order: Default::default(), after: None, last: None };
+        let range = PageRange::from_selector(selector.clone());
         let mut previous_row = None;
         while let Some(row) = self.find_next_row(storage, &range, previous_row.as_ref())? {
             let key = selector.create_key(&previous_row.insert(row).id);
@@ -279,15 +296,23 @@ impl Cache {
     /// Resets a subscription, and makes the entries that no other one holds evictable. Shared rows stay as they are,
     /// because one transaction may lack the space to rewrite them.
     pub fn release_entries(&mut self, storage: &mut dyn Storage, slot: Slot) -> Result<(), StorageError> {
-        self.visit_entries(storage, Table::Subscribed, |cache, storage, entry| {
-            match entry.subscription_mask == slot.mask() {
-                true => cache.store_entry(storage, &entry, CacheEntry { subscription_mask: 0, ..entry.clone() }),
-                false => Ok(()),
-            }
-        })?;
+        self.start_release(storage, slot, WorkBudget::create_unlimited())
+    }
+
+    fn start_release(
+        &mut self,
+        storage: &mut dyn Storage,
+        slot: Slot,
+        mut budget: WorkBudget,
+    ) -> Result<(), StorageError> {
         self.get_subscription_mut(slot).reset_progress();
         storage.mark_superseding_change();
-        storage.delete(Table::Subscribed, &[slot.0])
+        storage.delete(Table::Subscribed, &[slot.0])?;
+        if !slot.is_in_mask(self.stored_mask) {
+            return Ok(());
+        }
+        self.start_scan(false);
+        self.continue_scan(storage, &mut budget)
     }
 }
 

@@ -8,7 +8,7 @@ use super::format::{FORMAT, load_entry_row};
 use super::{Cache, CacheEntry, Slot};
 use crate::storage::{Storage, StorageError, Table};
 
-const ROW_KEY_BYTES: usize = 16;
+pub(super) const ROW_KEY_BYTES: usize = 16;
 
 pub(super) type RowKey = [u8; ROW_KEY_BYTES];
 
@@ -22,14 +22,21 @@ const MAX_UNSTORED_MARKS: usize = 1 << 16;
 const EVICTION_SAMPLE_COUNT: usize = 16;
 
 impl Cache {
-    pub(super) fn load_stored_entry(
+    pub fn load_stored_entry(
         &mut self,
         storage: &mut dyn Storage,
         key: &RecordKey,
     ) -> Result<Option<CacheEntry>, StorageError> {
-        let row_key = self.compute_row_key(key);
-        match self.load_table_row(storage, Table::Subscribed, &row_key)? {
-            None => self.load_table_row(storage, Table::Cache, &row_key),
+        self.load_row_entry(storage, &self.compute_row_key(key))
+    }
+
+    pub(super) fn load_row_entry(
+        &mut self,
+        storage: &mut dyn Storage,
+        row_key: &[u8],
+    ) -> Result<Option<CacheEntry>, StorageError> {
+        match self.load_table_row(storage, Table::Subscribed, row_key)? {
+            None => self.load_table_row(storage, Table::Cache, row_key),
             entry => Ok(entry),
         }
     }
@@ -59,6 +66,7 @@ impl Cache {
         let row_key = self.compute_row_key(&entry.key);
         let requested_mask = entry.subscription_mask;
         self.unstored_marks.remove(&row_key);
+        self.record_stored_mask(requested_mask);
         loop {
             // New marks or a newer position are not worth the deletion of any record.
             if entry.has_state_of(previous) && !entry.is_empty() {
@@ -91,6 +99,9 @@ impl Cache {
     /// Removes the bit that an earlier subscription in `slot` has left in shared rows. Returns false if some of them
     /// have to wait for another transaction.
     pub(super) fn clear_slot_bits(&mut self, storage: &mut dyn Storage, slot: Slot) -> Result<bool, StorageError> {
+        if !slot.is_in_mask(self.stored_mask) {
+            return Ok(true);
+        }
         for row_key in storage.list_keys(Table::Subscribed, &[], usize::MAX)? {
             if row_key.len() == ROW_KEY_BYTES
                 && let Some(mut entry) = load_entry_row(storage, Table::Subscribed, &row_key)?
@@ -108,7 +119,7 @@ impl Cache {
     }
 
     /// Returns the slots of the subscriptions that hold records. Any other bit of a stored mask is obsolete.
-    fn get_active_mask(&self) -> u64 {
+    pub(super) fn get_active_mask(&self) -> u64 {
         let active = self.subscriptions.iter().filter(|(_, subscription)| subscription.progress.is_some());
         active.map(|(slot, _)| slot.mask()).sum()
     }
@@ -186,7 +197,7 @@ impl Cache {
         table: Table,
         row_key: &[u8],
     ) -> Result<Option<CacheEntry>, StorageError> {
-        if table == Table::Subscribed && self.subscriptions.is_empty() {
+        if table == Table::Subscribed && self.stored_mask == 0 {
             return Ok(None);
         }
         let mut entry = load_entry_row(storage, table, row_key)?;

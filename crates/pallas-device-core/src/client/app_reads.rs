@@ -14,7 +14,6 @@ use super::Client;
 use super::observation::Observation;
 use super::output::create_page_basis;
 use super::reads::Purpose;
-use super::reconciliation::UnresolvedKeys;
 use crate::cache::CachedState;
 use crate::storage::{Storage, StorageError};
 use crate::{ClientError, Consistency, Event, PartialPages, Read, ReadId, ReadOutput, ReadValue};
@@ -87,10 +86,15 @@ impl AppRead {
 }
 
 impl Client {
-    pub fn start_read(&mut self, now: Instant, storage: &mut dyn Storage, read: Read) -> Result<ReadId, StorageError> {
-        let read_id = self.reads.allocate_id();
+    pub(super) fn start_prepared_read(
+        &mut self,
+        now: Instant,
+        storage: &mut dyn Storage,
+        read_id: ReadId,
+        read: Read,
+    ) -> Result<(), StorageError> {
         if let Some(name) = read.subscription.clone() {
-            return self.start_subscription_read(now, storage, read_id, name, read).map(|()| read_id);
+            return self.start_subscription_read(now, storage, read_id, name, read);
         }
         let (query, consistency, deadline) = (read.query.clone(), read.consistency, now + read.timeout);
         let fallback_time = (consistency != Consistency::Confirmed).then(|| now + FALLBACK_TIMEOUT.min(read.timeout));
@@ -101,7 +105,7 @@ impl Client {
             Ok(()) => _ = self.send_read(query, Purpose::App(read_id)),
             Err(error) => self.fail_read(storage, read_id, error)?,
         }
-        Ok(read_id)
+        Ok(())
     }
 
     fn check_server(&self, consistency: Consistency) -> Result<(), ClientError> {
@@ -287,18 +291,11 @@ impl Client {
         let mut overtaken_keys = self.find_overtaken_keys(storage, &observation)?;
         observation.entries.retain(|key, _| !overtaken_keys.contains(key));
         self.store_states(storage, &observation)?;
-        let UnresolvedKeys { outdated, newly_matching } = self.reconcile_cache(storage, &read.query, &observation)?;
+        let outdated_keys = self.reconcile_cache(storage, &read.query, &observation)?;
         // Storing or reconciling one record may have evicted the newer state of another.
         overtaken_keys.extend(self.find_overtaken_keys(storage, &observation)?);
-        let newly_matching = newly_matching.into_iter().filter(|_| read.consistency != Consistency::Confirmed);
         let definition_key = self.find_missing_definition(storage, &read.query, &observation)?;
-        let missing_keys = outdated
-            .into_iter()
-            .chain(overtaken_keys)
-            .chain(newly_matching)
-            .chain(definition_key)
-            .unique()
-            .collect_vec();
+        let missing_keys = outdated_keys.into_iter().chain(overtaken_keys).chain(definition_key).unique().collect_vec();
         if !missing_keys.is_empty() {
             return Ok(Transition::fetch_keys(observation, missing_keys));
         }
@@ -308,11 +305,10 @@ impl Client {
         let Some(basis) = create_page_basis(read, &observation) else {
             return Ok(Transition::Finish(Some(self.create_output(storage, read, observation)?)));
         };
-        // The overlay cannot rebuild an evicted state that included a later own write, such as a rejected `put`.
-        let records = self.overlay_collection(storage, &basis)?;
-        if !records.unknown_keys.is_empty() {
-            return Ok(Transition::fetch_keys(observation, records.unknown_keys));
+        let (output, missing_keys) = self.view_page(storage, &basis)?;
+        if !missing_keys.is_empty() {
+            return Ok(Transition::fetch_keys(observation, missing_keys));
         }
-        Ok(Transition::Finish(Some(self.view_page(storage, &basis, records)?)))
+        Ok(Transition::Finish(Some(output)))
     }
 }

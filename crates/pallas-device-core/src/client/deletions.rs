@@ -14,7 +14,6 @@ use pallas_wire::write::Change;
 
 use super::Client;
 use super::observation::{Observation, parse_record_key};
-use super::overlay::read_record_writes;
 use super::view::FetchedEntries;
 use crate::cache::{CacheEntry, CachedState, PageRange, RecordWrite, Selector, Snapshot};
 use crate::storage::{Storage, StorageError};
@@ -119,20 +118,20 @@ impl Client {
         query: &Query,
         observation: &Observation,
     ) -> Result<Vec<RecordKey>, StorageError> {
-        let (indexes, prefix) = match query {
-            Query::Get { key } if key.collection == ATTACHMENT_COLLECTION => {
-                (BTreeSet::from_iter(self.outbox.keys.find_by_key(key, 0)), &key.id)
-            }
-            Query::List { collection, prefix, .. } if collection == ATTACHMENT_COLLECTION => {
-                (BTreeSet::from_iter(self.outbox.keys.find_by_collection(collection)), prefix)
+        let written_keys = match (query, observation.get_range()) {
+            (Query::Get { key }, _) if key.collection == ATTACHMENT_COLLECTION => vec![key.clone()],
+            (Query::List { collection, .. }, Some(range)) if collection == ATTACHMENT_COLLECTION => {
+                self.outbox.keys.list_row_keys(range)
             }
             _ => return Ok(Vec::new()),
         };
-        let later_indexes = indexes.range(observation.snapshot.outbox_end_index..).copied();
-        let own_writes = read_record_writes(storage, &self.outbox, later_indexes, |key| key.id.starts_with(prefix))?;
-        let own_changes = own_writes.values().flatten().flat_map(RecordWrite::list_changes);
         let mut record_keys = observation.list_attached_records();
-        record_keys.extend(own_changes.filter_map(|change| parse_record_key(&change.key, &change.value)));
+        for key in written_keys {
+            let later_indexes = observation.snapshot.outbox_end_index..u64::MAX;
+            let writes = self.outbox.read_key_writes(storage, &key, later_indexes, |_| false)?;
+            let changes = writes.iter().flat_map(RecordWrite::list_changes);
+            record_keys.extend(changes.filter_map(|change| parse_record_key(&change.key, &change.value)));
+        }
         let mut outdated_keys = Vec::new();
         for key in record_keys.into_iter().filter(|key| !observation.entries.contains_key(key)) {
             let records = [self.cache.load_entry(storage, &key)?, self.load_overlaid_entry(storage, &key)?];
@@ -149,7 +148,7 @@ impl Client {
         storage: &mut dyn Storage,
         key: &RecordKey,
     ) -> Result<bool, StorageError> {
-        Ok(self.outbox.keys.has_collection(ATTACHMENT_COLLECTION)
+        Ok(self.outbox.keys.find_by_collection(ATTACHMENT_COLLECTION, 0).next().is_some()
             || !self.list_cached_attachments(storage, key)?.is_empty())
     }
 
@@ -226,6 +225,6 @@ impl Client {
     ) -> Result<Vec<RecordKey>, StorageError> {
         let prefix = create_descriptor_prefix(&key.collection, &key.id);
         let selector = Selector::Prefix { collection: ATTACHMENT_COLLECTION.into(), prefix };
-        self.cache.list_row_keys(storage, &PageRange { selector, order: Default::default(), after: None, last: None })
+        self.cache.list_row_keys(storage, &PageRange::from_selector(selector))
     }
 }

@@ -13,6 +13,7 @@ use pallas_wire::time::Instant;
 use super::Client;
 use super::observation::Observation;
 use super::reads::Purpose;
+use crate::cache::CacheEntry;
 use crate::storage::{Storage, StorageError};
 
 /// A page stays small enough for a saturated link.
@@ -64,6 +65,11 @@ impl Client {
         Ok(())
     }
 
+    pub(super) fn has_unapplied_erasures(&self) -> bool {
+        let notice = self.session.as_ref().and_then(|session| session.notice);
+        notice.is_some_and(|notice| notice.erased_position > self.cache.erased_position)
+    }
+
     /// Asks for the markers that the cache has not applied, and returns the time of the next attempt.
     pub(super) fn poll_erasures(&mut self, now: Instant) -> Option<Instant> {
         let session = self.session.as_ref()?;
@@ -75,6 +81,7 @@ impl Client {
         let after = self.cache.erased_position.max(provisional_position);
         if notice.erased_position <= after
             || session.upload.is_inquiring()
+            || self.cache.is_scanning()
             || self.reads.has_sent_read(Purpose::Erasures)
             || self.access.check(|_| true).is_err()
         {
@@ -109,26 +116,7 @@ impl Client {
             positions.extend(marker.key_digests.into_iter().map(|digest| (digest, entry.position)));
             erased_versions.extend(marker.erased_positions);
         }
-        let find_marker = |key: &RecordKey| positions.get(&compute_key_digest(key)).copied();
-        let mut keys = BTreeSet::new();
-        if self.erasure_poll.is_provisional {
-            for index in self.outbox.indexes().start..self.outbox.receipt_indexes().end {
-                let position = self.outbox.get_receipt(index).map(|receipt| receipt.position);
-                let written_keys = self.outbox.read_write(storage, index)?.changes.into_iter().map(|change| change.key);
-                keys.extend(written_keys.filter(|key| position < find_marker(key)));
-            }
-            // A copy from after the marker hides those writes.
-            let hidden_keys = self.cache.find_keys(storage, |entry| {
-                keys.contains(&entry.key) && Some(entry.snapshot.position) >= find_marker(&entry.key)
-            })?;
-            keys.retain(|key| !hidden_keys.contains(key));
-        }
-        keys.extend(self.cache.find_keys(storage, |entry| {
-            // An index subscription before release 0.4 may have advanced the snapshot of an erased copy.
-            let position = entry.snapshot.position.min(entry.state.version().unwrap_or(entry.snapshot.position));
-            let is_erased_alone = entry.state.version().is_some_and(|version| erased_versions.contains(&version));
-            entry.state.value().is_some() && (Some(position) < find_marker(&entry.key) || is_erased_alone)
-        })?);
+        let keys = self.find_erased_copies(storage, &positions, &erased_versions)?;
         // Only a page that has made no progress waits for `RETRY_INTERVAL`.
         if keys != self.erasure_poll.outdated_keys || keys.is_empty() && (page.next.is_some() || !page.items.is_empty())
         {
@@ -146,5 +134,42 @@ impl Client {
             self.send_read(Query::Get { key }, Purpose::Subscription);
         }
         Ok(())
+    }
+
+    /// Returns the records with a value from before their marker in `positions`, or of one of `erased_versions`.
+    fn find_erased_copies(
+        &mut self,
+        storage: &mut dyn Storage,
+        positions: &BTreeMap<String, WritePosition>,
+        erased_versions: &BTreeSet<WritePosition>,
+    ) -> Result<BTreeSet<RecordKey>, StorageError> {
+        let mut keys = BTreeSet::new();
+        // Only a salvaged marker names versions, and no index finds those.
+        if !erased_versions.is_empty() {
+            let is_erased =
+                |entry: &CacheEntry| entry.state.version().is_some_and(|version| erased_versions.contains(&version));
+            keys.extend(self.cache.find_keys(storage, is_erased)?);
+        }
+        if positions.is_empty() {
+            return Ok(keys);
+        }
+        let find_marker = |key: &RecordKey| positions.get(&compute_key_digest(key)).copied();
+        for (key, index) in self.outbox.keys.iter_changes().filter(|_| self.erasure_poll.is_provisional) {
+            // A copy from after the marker hides the write.
+            if self.outbox.get_receipt(index).is_some_and(|receipt| Some(receipt.position) < find_marker(&key))
+                && self.cache.load_stored_entry(storage, &key)?.map(|entry| entry.snapshot.position) < find_marker(&key)
+            {
+                keys.insert(key);
+            }
+        }
+        for key in self.cache.filter_keys(storage, |key| find_marker(key).is_some())? {
+            let Some(CacheEntry { state, snapshot, .. }) = self.cache.load_stored_entry(storage, &key)? else {
+                continue;
+            };
+            // An index subscription before release 0.4 may have advanced the snapshot of an erased copy.
+            let position = snapshot.position.min(state.version().unwrap_or(snapshot.position));
+            keys.extend((state.value().is_some() && Some(position) < find_marker(&key)).then_some(key));
+        }
+        Ok(keys)
     }
 }

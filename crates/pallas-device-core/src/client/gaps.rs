@@ -65,7 +65,9 @@ impl Client {
         self.outbox.may_have_gaps()
             && match scope {
                 AnswerScope::Record(key) => self.outbox.keys.find_by_key(key, 0).any(is_missing),
-                AnswerScope::Collection(name) => self.outbox.keys.find_by_collection(name).into_iter().any(is_missing),
+                AnswerScope::Collection(name) => {
+                    self.outbox.keys.find_by_collection(name, 0).take_while(|&index| index < end_index).any(is_missing)
+                }
             }
     }
 }

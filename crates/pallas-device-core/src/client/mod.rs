@@ -11,7 +11,9 @@ mod missing_writes;
 mod observation;
 mod output;
 mod overlay;
+mod page;
 mod position_bounds;
+mod preparation;
 mod progress;
 mod read_queue;
 mod reads;
@@ -51,7 +53,7 @@ use super::outbox::Outbox;
 use super::session::Session;
 use super::subscriptions::Subscriptions;
 use super::upload::Upload;
-use super::{ClientError, DeviceStatus, Event, ReadId, SubscriptionStatus};
+use super::{ClientError, DeviceStatus, Event, Read, ReadId, SubscriptionStatus};
 use crate::storage::{Storage, StorageError};
 
 /// Drivers use it through [`crate::Device`]. It is public for the simulator's model of answers.
@@ -69,6 +71,8 @@ pub struct Client {
     /// No server has been offered a write at or above this outbox index, except in the current session.
     offered_end_index: u64,
     reads: Reads,
+    /// The pages that wait for an index, oldest first.
+    unprepared_reads: VecDeque<(ReadId, Read)>,
     app_reads: BTreeMap<ReadId, AppRead>,
     subscriptions: Subscriptions,
     subscription_reads: Vec<SubscriptionRead>,
@@ -112,6 +116,7 @@ impl Client {
             is_last_write_too_large: false,
             erasure_poll: ErasurePoll::default(),
             reads: Reads::default(),
+            unprepared_reads: VecDeque::new(),
             app_reads: BTreeMap::new(),
             subscriptions: Subscriptions::default(),
             subscription_reads: Vec::new(),
@@ -167,7 +172,6 @@ impl Client {
             self.offered_end_index = self.offered_end_index.max(session.upload.get_offered_end_index());
         }
         self.legacy_server = (self.server_release < Release::V0_5).then(LegacyServer::default);
-        self.outbox.clear_split_batches();
         self.abandon_reads(storage)?;
         self.subscriptions.end_session();
         let Some(epoch) = epoch else { return Ok(()) };
@@ -287,6 +291,7 @@ impl Client {
         now: Instant,
         storage: &mut dyn Storage,
     ) -> Result<Vec<ClientRequest>, StorageError> {
+        let has_unprepared_read = self.continue_preparation(now, storage)?;
         let read_deadline = self.expire_reads(now, storage)?;
         let subscription_read_deadline = self.finish_subscription_reads(now, storage)?;
         let release_deadline = self.release_sealed_writes(storage)?.then_some(now);
@@ -300,13 +305,14 @@ impl Client {
             .into_iter()
             .flatten()
             .chain(inquiry_deadline)
+            .chain((has_unprepared_read || self.cache.is_scanning()).then_some(now))
             .chain(subscription_read_deadline)
             .min();
 
         self.cache.evictions.store_needed(storage, |key, snapshot| {
             self.outbox.keys.find_by_key(key, 0).next().is_some_and(|index| index < snapshot.outbox_end_index)
         })?;
-        self.outbox.clear_split_batches();
+        self.outbox.trim_memory();
         // No power loss may bring back a state that is older than an answer (rule W5).
         if self.events.iter().any(|event| matches!(event, Event::ReadFinished { result: Ok(_), .. })) {
             storage.sync_superseding_changes();

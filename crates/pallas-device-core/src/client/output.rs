@@ -4,7 +4,8 @@ use pallas_wire::query::{Page, Query, QueryResult, Record};
 
 use super::Client;
 use super::observation::{Evidence, Observation};
-use super::view::{PageBasis, PageQuery};
+use super::page::PageBasis;
+use super::view::PageQuery;
 use crate::cache::ShownVersion;
 use crate::request::ShownVersions;
 use crate::storage::{Storage, StorageError};

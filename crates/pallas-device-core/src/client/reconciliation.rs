@@ -13,19 +13,10 @@ use pallas_wire::simulation::Mutation;
 use super::Client;
 use super::deletions::is_record_deletion;
 use super::observation::{Evidence, Observation};
-use super::overlay::read_collection_writes;
-use crate::cache::{CacheEntry, CachedState, PageRange};
+use crate::cache::{CacheEntry, CachedState, PageRange, RecordWrite};
 use crate::outbox::KeyFilter;
 use crate::storage::{Storage, StorageError};
-
-/// The records whose state at an answer's snapshot the device needs, and cannot derive from the answer.
-#[derive(Default)]
-pub(super) struct UnresolvedKeys {
-    /// The answer proves the device's copy outdated.
-    pub outdated: Vec<RecordKey>,
-    /// A later edit of the device may move the record into the answer's page.
-    pub newly_matching: Vec<RecordKey>,
-}
+use crate::work_budget::WorkBudget;
 
 impl Client {
     /// Returns the records of which an answer that overtook `observation` showed a newer state that the cache lacks.
@@ -89,15 +80,16 @@ impl Client {
         entries.into_iter().try_for_each(|entry| self.store_state(storage, entry))
     }
 
-    /// Stores the states of other records that follow from `observation`, which answers `query`.
+    /// Stores the states of other records that follow from `observation`, which answers `query`. Returns the records
+    /// whose copies it proves outdated, and whose states it lacks.
     pub(super) fn reconcile_cache(
         &mut self,
         storage: &mut dyn Storage,
         query: &Query,
         observation: &Observation,
-    ) -> Result<UnresolvedKeys, StorageError> {
+    ) -> Result<Vec<RecordKey>, StorageError> {
         match (&observation.evidence, &observation.result) {
-            _ if Mutation::KeepOutdatedCopies.is_enabled() => Ok(UnresolvedKeys::default()),
+            _ if Mutation::KeepOutdatedCopies.is_enabled() => Ok(Vec::new()),
             (Some(evidence @ Evidence::Page { range, .. }), _) => {
                 self.reconcile_page(storage, observation, range, evidence)
             }
@@ -121,7 +113,7 @@ impl Client {
                     observation,
                 )
             }
-            _ => Ok(UnresolvedKeys::default()),
+            _ => Ok(Vec::new()),
         }
     }
 
@@ -131,9 +123,8 @@ impl Client {
         let mut predicted = self.cache.load_own_entry(storage, key)?;
         let entry = self.cache.update_loaded_entry(storage, &predicted, |entry| entry.adopt_newer_state(newer))?;
         let was_deleted = predicted.is_deleted;
-        let indexes = self.outbox.keys.find_by_key(key, predicted.get_first_needed_index());
-        let included_indexes = indexes.take_while(|&index| index < entry.snapshot.outbox_end_index);
-        let writes = self.outbox.read_key_writes(storage, included_indexes, key)?;
+        let included_indexes = predicted.get_first_needed_index()..entry.snapshot.outbox_end_index;
+        let writes = self.outbox.read_key_writes(storage, key, included_indexes, RecordWrite::has_replaced_record)?;
         if !writes.is_empty() {
             predicted.overlay_writes(&writes);
         }
@@ -181,14 +172,14 @@ impl Client {
         &Observation { snapshot, ref entries, .. }: &Observation,
         range: &PageRange,
         evidence: &Evidence,
-    ) -> Result<UnresolvedKeys, StorageError> {
-        let own_writes = read_collection_writes(storage, &self.outbox, range.selector.collection())?;
-        let mut keys = BTreeSet::from_iter(own_writes.keys().cloned());
-        keys.extend(self.cache.list_row_keys(storage, range)?);
-        let mut unresolved = UnresolvedKeys::default();
+    ) -> Result<Vec<RecordKey>, StorageError> {
+        let mut keys = BTreeSet::from_iter(self.cache.list_row_keys(storage, range)?);
+        keys.extend(self.list_written_keys(storage, range, snapshot.outbox_end_index)?);
+        let mut outdated_keys = Vec::new();
         for key in keys.into_iter().filter(|key| !entries.contains_key(key) && !evidence.lists_id(&key.id)) {
-            let (included_writes, later_writes) =
-                snapshot.split_writes(own_writes.get(&key).map_or(&[], Vec::as_slice));
+            let included_indexes = 0..snapshot.outbox_end_index;
+            let included_writes =
+                &self.outbox.read_key_writes(storage, &key, included_indexes, RecordWrite::has_replaced_record)?;
             let mut entry = self.cache.load_entry(storage, &key)?;
             let is_current = entry.snapshot.position >= snapshot.position && entry.state != CachedState::Unknown;
             let mut is_outdated = evidence.is_outdated(&entry);
@@ -202,12 +193,36 @@ impl Client {
             if (is_outdated || has_included_edit) && range.covers_key(&key) {
                 self.store_state(storage, &CacheEntry::new(key, CachedState::Missing, snapshot))?;
             } else if is_outdated && range.selector.index().is_some() {
-                unresolved.outdated.push(key);
-            } else if !is_current && range.selector.may_select_by_edits(later_writes) {
-                unresolved.newly_matching.push(key);
+                outdated_keys.push(key);
             }
         }
-        Ok(unresolved)
+        Ok(outdated_keys)
+    }
+
+    /// Returns the records that the writes below `end_index` may have moved into `range`.
+    fn list_written_keys(
+        &mut self,
+        storage: &mut dyn Storage,
+        range: &PageRange,
+        end_index: u64,
+    ) -> Result<Vec<RecordKey>, StorageError> {
+        let collection = range.selector.collection();
+        if self.outbox.keys.find_by_collection(collection, 0).next().is_none_or(|index| index >= end_index) {
+            return Ok(Vec::new());
+        }
+        self.prepare_index(storage, range.selector.index(), &mut WorkBudget::create_unlimited())?;
+        let mut keys = self.outbox.keys.list_row_keys(range);
+        keys.extend(self.outbox.keys.list_incremented_keys(&range.selector));
+        keys.retain(|key| self.outbox.keys.find_by_key(key, 0).next().is_some_and(|index| index < end_index));
+        if range.selector.index().is_some() {
+            // A write without a receipt may have left its record under any term.
+            let indexes = self.outbox.keys.find_by_collection(collection, self.outbox.pending_indexes().start);
+            for index in indexes.take_while(|&index| index < end_index) {
+                let written_keys = self.outbox.read_write(storage, index)?.changes.into_iter().map(|change| change.key);
+                keys.extend(written_keys.filter(|key| key.collection == collection));
+            }
+        }
+        Ok(keys)
     }
 
     /// `gapless_query` is the query of `log_entries` if they are all entries of their records up to `snapshot`.
@@ -217,7 +232,7 @@ impl Client {
         log_entries: impl Iterator<Item = &'a LogEntry> + Clone,
         gapless_query: Option<&Query>,
         &Observation { snapshot, ref entries, ref result, .. }: &Observation,
-    ) -> Result<UnresolvedKeys, StorageError> {
+    ) -> Result<Vec<RecordKey>, StorageError> {
         // A page may end within a batch, and a list of conflicts omits the applied changes of one.
         let has_whole_write = |log_entry: &LogEntry| match result {
             QueryResult::Entries(Page { items, next }) => {
@@ -230,7 +245,7 @@ impl Client {
             .filter(|entry| !entries.contains_key(&entry.key))
             .sorted_by_key(|entry| &entry.key)
             .collect_vec();
-        let mut unresolved = UnresolvedKeys::default();
+        let mut outdated_keys = Vec::new();
         for record_entries in unfetched_entries.chunk_by(|left, right| left.key == right.key) {
             let entry = self.cache.load_entry(storage, &record_entries[0].key)?;
             let has_local_answer = !entry.is_empty()
@@ -256,18 +271,18 @@ impl Client {
                 let is_overlaid =
                     |log_entry: &&LogEntry| self.outbox.producers.find_index(log_entry.write_id).is_some();
                 let is_outdated = overlaid.state != CachedState::Unknown && !record_entries.iter().all(is_overlaid);
-                unresolved.outdated.extend(is_outdated.then_some(overlaid.key));
+                outdated_keys.extend(is_outdated.then_some(overlaid.key));
                 continue;
             }
             let state = gapless_query.and_then(|query| self.replay_entries(&entry, query, record_entries));
             let replayed = state.map(|state| CacheEntry::new(entry.key.clone(), state, snapshot));
             match replayed.filter(|replayed| !self.is_overtaken(replayed)) {
                 Some(replayed) => self.store_state(storage, &replayed)?,
-                None => unresolved.outdated.push(entry.key),
+                None => outdated_keys.push(entry.key),
             }
         }
-        unresolved.outdated.extend(self.record_logged_deletions(storage, log_entries, entries)?);
-        Ok(unresolved)
+        outdated_keys.extend(self.record_logged_deletions(storage, log_entries, entries)?);
+        Ok(outdated_keys)
     }
 
     /// Returns the state after `log_entries`, if they replace the record or continue exactly where `entry` ends.

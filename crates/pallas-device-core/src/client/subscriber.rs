@@ -71,7 +71,7 @@ impl Client {
         query: &Query,
         &Page { slot, ref observation, .. }: &Page,
     ) -> Result<bool, StorageError> {
-        let outdated_keys = self.reconcile_cache(storage, query, observation)?.outdated;
+        let outdated_keys = self.reconcile_cache(storage, query, observation)?;
         let copies = outdated_keys.iter().map(|key| self.cache.load_entry(storage, key)).collect::<Result<_, _>>()?;
         let keys = self.subscriptions.select_fetches(&self.cache, slot, copies, observation.snapshot);
         let has_fetches = !keys.is_empty();

@@ -1,7 +1,5 @@
 //! A write's way into and out of the outbox.
 
-use std::collections::BTreeSet;
-
 use pallas_codec::entry::{RecordKey, WriteId, WritePosition};
 use pallas_model::record::validate_change;
 use pallas_wire::attachment::is_progress_key;
@@ -12,8 +10,7 @@ use pallas_wire::write::{Change, MAX_BATCH_CHANGES, MAX_WRITE_BYTES, Receipt, Wr
 
 use super::Client;
 use super::observation::parse_record_key;
-use super::overlay::read_record_writes;
-use crate::cache::{CacheEntry, LOWEST_VERSION, RecordWrite, split_write};
+use crate::cache::{CacheEntry, LOWEST_VERSION, split_write};
 use crate::idempotency::RequestDigests;
 use crate::outbox::lacks_read_version;
 use crate::storage::{Storage, StorageError, Table};
@@ -49,9 +46,9 @@ impl Client {
         {
             return Ok(write_id);
         }
-        self.fill_read_versions(storage, &mut changes)?;
+        let has_unknown_read_versions = self.fill_read_versions(storage, &mut changes)?;
         let seen_attachments = self.list_seen_attachments(storage, &changes)?;
-        let context = WriteContext { seen_attachments, ..self.outbox.create_context() };
+        let context = WriteContext { seen_attachments, has_unknown_read_versions, ..self.outbox.create_context() };
         let write = self.outbox.create_write(time_ms, changes);
         self.check_large_write(&write)?;
         self.trim_history(storage)?;
@@ -86,34 +83,44 @@ impl Client {
         part_count == 0 || storage.available_bytes(Table::Outbox) >= part_bytes + part_count * part_bytes / 8
     }
 
-    /// Tells the server what the app has seen of each record, which decides whether a change is a conflict.
-    fn fill_read_versions(&mut self, storage: &mut dyn Storage, changes: &mut [Change]) -> Result<(), StorageError> {
-        let mut unread_changes = Vec::new();
+    /// Tells the server what the app has seen of each record, which decides whether a change is a conflict. Returns
+    /// whether [`LOWEST_VERSION`] stands for an unknown version.
+    fn fill_read_versions(&mut self, storage: &mut dyn Storage, changes: &mut [Change]) -> Result<bool, StorageError> {
+        let mut has_unknown_version = false;
         for change in changes {
             if let Some(expected) = change.if_version {
                 change.read_version = self.follows_own_writes(storage, &change.key, expected)?.then_some(expected);
             } else if lacks_read_version(change) {
-                let marks = self.cache.load_entry(storage, &change.key)?.marks;
-                change.read_version = Some(if marks.lacks_version() { LOWEST_VERSION } else { marks.version });
-                unread_changes.extend((marks.version.0 == 0).then_some((change, marks.deleted_position)));
+                let version = self.find_read_version(storage, &change.key)?;
+                has_unknown_version |= version.is_none();
+                change.read_version = Some(version.unwrap_or(LOWEST_VERSION));
             }
         }
-        // An app that put a record has seen that version, although the cache learns of it only at its release.
-        let first_pending_index = self.outbox.pending_indexes().start;
-        let saved_indexes = BTreeSet::from_iter(unread_changes.iter().filter_map(|(change, deleted_position)| {
-            let mut indexes =
-                self.outbox.keys.find_by_key(&change.key, 0).take_while(|&index| index < first_pending_index);
-            indexes.find(|&index| {
-                self.outbox.get_receipt(index).is_some_and(|receipt| receipt.position > *deleted_position)
-            })
-        }));
-        let own_writes = read_record_writes(storage, &self.outbox, saved_indexes, |_| true)?;
-        for (change, deleted_position) in unread_changes {
-            let writes = own_writes.get(&change.key).into_iter().flatten();
-            let mut put_positions = writes.filter_map(RecordWrite::find_replacement_position);
-            change.read_version = put_positions.find(|&position| position > deleted_position).or(change.read_version);
+        Ok(has_unknown_version)
+    }
+
+    /// Returns `None` if the device has lost the version.
+    fn find_read_version(
+        &mut self,
+        storage: &mut dyn Storage,
+        key: &RecordKey,
+    ) -> Result<Option<WritePosition>, StorageError> {
+        let marks = self.cache.load_entry(storage, key)?.marks;
+        if marks.version.0 > 0 {
+            return Ok(Some(marks.version));
         }
-        Ok(())
+        // An app that put a record has seen that version, although the cache learns of it only at its release.
+        let mut receipts = self.outbox.keys.find_by_key(key, 0).map(|index| (index, self.outbox.get_receipt(index)));
+        let first =
+            receipts.find(|(_, receipt)| receipt.is_none_or(|receipt| receipt.position > marks.deleted_position));
+        if let Some((index, Some(_))) = first
+            && let Some(write) = self.outbox.read_record_write(storage, index, key)?
+            && let Some(position) =
+                write.find_replacement_position().filter(|&position| position > marks.deleted_position)
+        {
+            return Ok(Some(position));
+        }
+        Ok((!marks.lacks_version()).then_some(marks.version))
     }
 
     /// Returns whether `if_version=expected` disregards the device's own later writes. The app cannot name the version
@@ -236,6 +243,12 @@ impl Client {
             }
             if change_count >= MAX_RELEASED_CHANGES {
                 return Ok(true);
+            }
+            // These checks spare reading a large write in each transaction while it waits.
+            let is_changed =
+                |collection: &str| self.outbox.keys.find_by_collection(collection, index).next() == Some(index);
+            if self.cache.is_scanning() || self.cache.has_lagging_index(receipt.position, is_changed) {
+                break;
             }
             let write = self.outbox.read_write(storage, index)?;
             let record_writes = split_write(index, &write, Some(receipt));

@@ -1,66 +1,130 @@
-//! Finds the outbox entries that may change a record or a collection.
+//! Finds the outbox entries that change a record, a range of ids, or a collection.
 
-use std::collections::BTreeSet;
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound;
 
+use itertools::Itertools;
 use pallas_codec::entry::RecordKey;
 use pallas_wire::attachment::Attachment;
 use pallas_wire::collection::ATTACHMENT_COLLECTION;
+use pallas_wire::index::{IndexCursor, IndexDefinition};
 use pallas_wire::write::Change;
 
-/// Holds (collection hash, id hash, outbox index): 16 bytes per change, however long its key is. A collision costs only
-/// the reading of an unrelated entry.
+use super::term_index::TermIndex;
+use crate::cache::{PageRange, Selector, create_id_row};
+
+/// Takes about 50 bytes for each change, besides its id.
 #[derive(Debug, Default)]
-pub struct KeyIndex(BTreeSet<(u32, u32, u64)>);
+pub struct KeyIndex {
+    collections: BTreeMap<String, CollectionIndex>,
+    /// The writes that put an attachment, by the key of its record.
+    attachments: BTreeSet<(RecordKey, u64)>,
+    pub(super) terms: BTreeMap<IndexDefinition, TermIndex>,
+}
+
+#[derive(Debug, Default)]
+struct CollectionIndex {
+    by_id: BTreeSet<(Box<str>, u64)>,
+    indexes: BTreeSet<u64>,
+}
 
 impl KeyIndex {
     pub fn insert(&mut self, change: &Change, index: u64) {
-        self.0.extend(list_rows(change, index));
+        let collection = self.collections.entry(change.key.collection.clone()).or_default();
+        collection.by_id.insert((change.key.id.as_str().into(), index));
+        collection.indexes.insert(index);
+        self.attachments.extend(find_attached_record(change).map(|key| (key, index)));
     }
 
+    /// The caller removes all changes of a write together.
     pub fn remove(&mut self, change: &Change, index: u64) {
-        list_rows(change, index).for_each(|row| _ = self.0.remove(&row));
+        if let Some(collection) = self.collections.get_mut(&change.key.collection) {
+            collection.by_id.remove(&(change.key.id.as_str().into(), index));
+            collection.indexes.remove(&index);
+            if collection.by_id.is_empty() {
+                self.collections.remove(&change.key.collection);
+            }
+        }
+        if let Some(key) = find_attached_record(change) {
+            self.attachments.remove(&(key, index));
+        }
+        for (definition, terms) in &mut self.terms {
+            terms.remove_change(definition, change, index);
+        }
     }
 
-    /// Returns the candidates for `key` from `start_index`, in ascending order.
-    pub fn find_by_key(&self, key: &RecordKey, start_index: u64) -> impl DoubleEndedIterator<Item = u64> {
-        self.0.range(create_row(key, start_index)..=create_row(key, u64::MAX)).map(|&(_, _, index)| index)
+    /// Returns the writes to `key` from `start_index`, in ascending order.
+    pub fn find_by_key(&self, key: &RecordKey, start_index: u64) -> impl DoubleEndedIterator<Item = u64> + use<'_> {
+        let create_row = |index| (Box::from(key.id.as_str()), index);
+        let collection = self.collections.get(&key.collection);
+        let rows = collection.map(|collection| collection.by_id.range(create_row(start_index)..=create_row(u64::MAX)));
+        rows.into_iter().flatten().map(|&(_, index)| index)
     }
 
-    /// Returns the candidates that put an attachment of the record under `key`.
+    /// Returns the writes that put an attachment of the record under `key`.
     pub fn find_by_attached_record(&self, key: &RecordKey) -> impl Iterator<Item = u64> {
-        self.0.range(create_attachment_row(key, 0)..=create_attachment_row(key, u64::MAX)).map(|&(_, _, index)| index)
+        self.attachments.range((key.clone(), 0)..=(key.clone(), u64::MAX)).map(|&(_, index)| index)
     }
 
-    pub fn find_by_collection(&self, collection: &str) -> BTreeSet<u64> {
-        self.iter_collection(collection).collect()
+    /// Returns the writes to `collection` from `start_index`, in ascending order.
+    pub fn find_by_collection(&self, collection: &str, start_index: u64) -> impl Iterator<Item = u64> + use<'_> {
+        self.collections
+            .get(collection)
+            .map(|collection| collection.indexes.range(start_index..))
+            .into_iter()
+            .flatten()
+            .copied()
     }
 
-    pub fn has_collection(&self, collection: &str) -> bool {
-        self.iter_collection(collection).next().is_some()
+    /// Yields the key of each change with the index of its write.
+    pub fn iter_changes(&self) -> impl Iterator<Item = (RecordKey, u64)> {
+        self.collections.iter().flat_map(|(name, collection)| {
+            collection
+                .by_id
+                .iter()
+                .map(|(id, index)| (RecordKey { collection: name.clone(), id: id.to_string() }, *index))
+        })
     }
 
-    fn iter_collection(&self, collection: &str) -> impl Iterator<Item = u64> {
-        let hash = hash_text(collection);
-        self.0.range((hash, 0, 0)..=(hash, u32::MAX, u64::MAX)).map(|&(_, _, index)| index)
+    /// Returns the first row of `range` past `previous` that a `put` or `patch` may give its record. For an index, the
+    /// caller first completes [`Outbox::index_terms`](super::Outbox::index_terms).
+    pub fn find_next_row(&self, range: &PageRange, previous: Option<&IndexCursor>) -> Option<IndexCursor> {
+        match &range.selector {
+            Selector::Index { definition, .. } => self.terms[definition].find_next_row(range, previous),
+            Selector::Prefix { collection, .. } => {
+                let by_id = &self.collections.get(collection)?.by_id;
+                range.find_next_row(previous, |(start, end)| {
+                    let start_index = if matches!(start, Bound::Excluded(_)) { u64::MAX } else { 0 };
+                    let bounds = (start.map(|row| (row.id.into(), start_index)), end.map(|row| (row.id.into(), 0)));
+                    by_id.range(bounds).map(|(id, _)| create_id_row(id.to_string()))
+                })
+            }
+        }
+    }
+
+    /// Returns the key of each row of `range`, as [`Self::find_next_row`] yields them.
+    pub fn list_row_keys(&self, range: &PageRange) -> Vec<RecordKey> {
+        let rows = std::iter::successors(self.find_next_row(range, None), |row| self.find_next_row(range, Some(row)));
+        rows.map(|row| range.selector.create_key(&row.id)).collect()
+    }
+
+    /// Returns the records that an increment may move into `selector`. Their rows depend on their saved states.
+    pub fn list_incremented_keys(&self, selector: &Selector) -> Vec<RecordKey> {
+        let ids = selector.index().into_iter().flat_map(|definition| self.terms[definition].iter_incremented_ids());
+        ids.map(|id| selector.create_key(id)).collect()
+    }
+
+    /// Returns the records that a `patch` or an increment may move into `selector`, if that has an index.
+    pub fn list_edited_keys(&self, selector: &Selector) -> Vec<RecordKey> {
+        let Some(definition) = selector.index() else { return Vec::new() };
+        let patched_rows = self.terms[definition].iter_patched_rows(PageRange::from_selector(selector.clone()));
+        let patched_keys = patched_rows.map(|row| selector.create_key(&row.id));
+        patched_keys.chain(self.list_incremented_keys(selector)).unique().collect()
     }
 }
 
-fn list_rows(change: &Change, index: u64) -> impl Iterator<Item = (u32, u32, u64)> {
+fn find_attached_record(change: &Change) -> Option<RecordKey> {
     let descriptor =
-        Attachment::parse(&change.key, &change.value).filter(|_| change.key.collection == ATTACHMENT_COLLECTION);
-    let attachment_row = descriptor.map(|descriptor| create_attachment_row(&descriptor.key.create_record_key(), index));
-    attachment_row.into_iter().chain([create_row(&change.key, index)])
-}
-
-fn create_attachment_row(record_key: &RecordKey, index: u64) -> (u32, u32, u64) {
-    (!hash_text(&record_key.collection), hash_text(&record_key.id), index)
-}
-
-fn create_row(key: &RecordKey, index: u64) -> (u32, u32, u64) {
-    (hash_text(&key.collection), hash_text(&key.id), index)
-}
-
-fn hash_text(text: &str) -> u32 {
-    BuildHasherDefault::<DefaultHasher>::default().hash_one(text) as u32
+        (change.key.collection == ATTACHMENT_COLLECTION).then(|| Attachment::parse(&change.key, &change.value));
+    Some(descriptor??.key.create_record_key())
 }

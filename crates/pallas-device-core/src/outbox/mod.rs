@@ -10,6 +10,7 @@ mod producers;
 mod recovery;
 mod released;
 mod split_batches;
+mod term_index;
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, VecDeque};

@@ -1,24 +1,74 @@
-//! Reads the outbox record by record, and decodes each large batch only once in a transaction.
+//! Reads the outbox record by record, without decoding a large batch for each of its records.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::ops::Range;
 
 use pallas_codec::entry::RecordKey;
+use pallas_wire::write::Change;
 
 use super::Outbox;
-use crate::cache::{RecordWrite, split_write};
+use crate::cache::RecordWrite;
 use crate::storage::{Storage, StorageError};
 
 const MIN_CHANGE_COUNT: usize = 4;
-const MAX_MEMO_BYTES: usize = 64 << 20;
 
-/// The memory of a [`RecordWrite`] and its key, besides their text.
-const CHANGE_OVERHEAD_BYTES: usize = 800;
+/// The limit on the batches in memory between two transactions.
+const MAX_RETAINED_BYTES: usize = 4 << 20;
 
+/// By outbox index.
 #[derive(Debug, Default)]
-pub(super) struct SplitBatches {
-    /// The size and the parts of each batch, by its outbox index.
-    batches: BTreeMap<u64, (usize, BTreeMap<RecordKey, RecordWrite>)>,
-    byte_count: usize,
+pub(super) struct SplitBatches(BTreeMap<u64, SplitBatch>);
+
+/// The changes of one write. They stay encoded, which takes a fraction of the memory.
+#[derive(Debug)]
+struct SplitBatch {
+    encoded: Vec<u8>,
+    /// The start of each change in `encoded` and its offset in the write, in the order of the keys.
+    changes: Vec<(u32, u32)>,
+}
+
+impl SplitBatch {
+    fn new(changes: &[Change]) -> Self {
+        let mut offsets = Vec::from_iter(0..changes.len());
+        offsets.sort_by_key(|&offset| &changes[offset].key);
+        let mut batch = Self { encoded: Vec::new(), changes: Vec::with_capacity(changes.len()) };
+        for offset in offsets {
+            batch.changes.push((batch.encoded.len() as u32, offset as u32));
+            batch.encoded = postcard::to_extend(&changes[offset], batch.encoded).expect("postcard supports a change");
+        }
+        batch.encoded.shrink_to_fit();
+        batch
+    }
+
+    fn find_changes(&self, key: &RecordKey) -> Vec<(usize, Change)> {
+        // A change starts with its key.
+        let compare_key = |start| self.decode_value::<(&str, &str)>(start).cmp(&(&key.collection, &key.id));
+        let first = self.changes.partition_point(|&(start, _)| compare_key(start).is_lt());
+        let changes = self.changes[first..].iter().take_while(|&&(start, _)| compare_key(start).is_eq());
+        changes.map(|&(start, offset)| (offset as usize, self.decode_value(start))).collect()
+    }
+
+    fn decode_value<'a, T: serde::Deserialize<'a>>(&'a self, start: u32) -> T {
+        postcard::from_bytes(&self.encoded[start as usize..]).expect("`SplitBatch::new` has encoded a change there")
+    }
+
+    fn get_size(&self) -> usize {
+        self.encoded.len() + size_of_val(&self.changes[..])
+    }
+}
+
+impl SplitBatches {
+    /// Drops the batches below `first_index`, and the oldest of those that exceed [`MAX_RETAINED_BYTES`].
+    pub fn trim_batches(&mut self, first_index: u64) {
+        self.0 = self.0.split_off(&first_index);
+        let mut byte_count: usize = self.0.values().map(SplitBatch::get_size).sum();
+        while byte_count > MAX_RETAINED_BYTES
+            && let Some((_, batch)) = self.0.pop_first()
+        {
+            byte_count -= batch.get_size();
+        }
+    }
 }
 
 impl Outbox {
@@ -29,39 +79,44 @@ impl Outbox {
         index: u64,
         key: &RecordKey,
     ) -> Result<Option<RecordWrite>, StorageError> {
-        let (receipt, mut memo) = (self.get_receipt(index), self.split_batches.borrow_mut());
-        let memoized_part = memo.batches.get(&index).map(|(_, parts)| parts.get(key));
-        if let Some(part) = memoized_part.filter(|part| part.is_none_or(|part| part.receipt == receipt)) {
-            return Ok(part.cloned());
+        let create_part = |change_count, changes: Vec<_>| {
+            (!changes.is_empty()).then(|| RecordWrite::new(index, self.get_receipt(index), change_count, changes))
+        };
+        let mut batches = self.split_batches.borrow_mut();
+        if let Entry::Vacant(vacant) = batches.0.entry(index) {
+            let changes = self.read_write(storage, index)?.changes;
+            if changes.len() < MIN_CHANGE_COUNT {
+                let change_count = changes.len();
+                let changes = changes.into_iter().enumerate().filter(|(_, change)| change.key == *key);
+                return Ok(create_part(change_count, changes.collect()));
+            }
+            vacant.insert(SplitBatch::new(&changes));
         }
-        let write = self.read_write(storage, index)?;
-        let mut parts = split_write(index, &write, receipt);
-        if write.changes.len() < MIN_CHANGE_COUNT {
-            return Ok(parts.remove(key));
-        }
-        let (part, size) = (parts.get(key).cloned(), write.size_bytes() + write.changes.len() * CHANGE_OVERHEAD_BYTES);
-        while memo.byte_count + size > MAX_MEMO_BYTES
-            && let Some((_, (evicted_size, _))) = memo.batches.pop_first()
-        {
-            memo.byte_count -= evicted_size;
-        }
-        let replaced_size = memo.batches.insert(index, (size, parts)).map_or(0, |(size, _)| size);
-        memo.byte_count = memo.byte_count + size - replaced_size;
-        Ok(part)
+        let batch = &batches.0[&index];
+        Ok(create_part(batch.changes.len(), batch.find_changes(key)))
     }
 
-    /// As [`Self::read_record_write`], for each of `indexes`.
+    /// Returns the writes to `key` within `indexes`, in order. It omits those before the last one that `is_base`.
     pub fn read_key_writes(
         &self,
         storage: &dyn Storage,
-        indexes: impl Iterator<Item = u64>,
         key: &RecordKey,
+        indexes: Range<u64>,
+        is_base: fn(&RecordWrite) -> bool,
     ) -> Result<Vec<RecordWrite>, StorageError> {
-        indexes.filter_map(|index| self.read_record_write(storage, index, key).transpose()).collect()
+        let mut writes = Vec::new();
+        for index in self.keys.find_by_key(key, indexes.start).rev().skip_while(|&index| index >= indexes.end) {
+            writes.extend(self.read_record_write(storage, index, key)?);
+            if writes.last().is_some_and(is_base) {
+                break;
+            }
+        }
+        writes.reverse();
+        Ok(writes)
     }
 
-    /// Must follow each transaction, and each change to the results of [`Self::read_write`].
-    pub fn clear_split_batches(&mut self) {
+    /// Must follow each change to the results of [`Self::read_write`].
+    pub(super) fn clear_split_batches(&mut self) {
         self.split_batches.take();
     }
 }

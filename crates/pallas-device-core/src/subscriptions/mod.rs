@@ -83,6 +83,9 @@ impl Subscriptions {
         loop {
             let outdated =
                 context.cache.subscriptions.iter().filter(|(_, subscription)| subscription.is_behind(saved_position));
+            // A load may need the space of the subscriptions that have ended.
+            let outdated =
+                outdated.filter(|(_, subscription)| subscription.progress.is_some() || !context.cache.is_scanning());
             let polls = outdated.filter_map(|(&slot, _)| {
                 let poll = self.get_poll(context.cache, slot);
                 poll.read_id.is_none().then_some((poll.next_time, slot))

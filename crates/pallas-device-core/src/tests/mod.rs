@@ -2,6 +2,7 @@
 
 mod backlogs;
 mod branches;
+mod costs;
 mod damage;
 mod deletions;
 mod erasure;

@@ -126,7 +126,7 @@ fn a_rejected_batch_hides_no_value_of_an_unread_record_from_a_conditional_write(
 
 #[test]
 fn a_rejected_batch_hides_neither_a_value_nor_a_deletion_from_a_put() {
-    for (version, is_deleted) in [(2, false), (2, true), (1, true)] {
+    for (version, is_deleted) in itertools::iproduct!([1, 2], [false, true]) {
         let mut fixture = create_site(version);
         read_under_rejected_batch(&mut fixture, json!({"allergy": "nuts"}));
         if is_deleted {
