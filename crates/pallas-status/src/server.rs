@@ -235,6 +235,11 @@ fn request_devices(status: &ServerStatus) -> Option<Finding> {
     } else if needed.count == needed.names.len() {
         finding.details.insert(0, "If you cannot find one of these, bring as many others as you can.".into());
     }
+    let releases = &status.releases;
+    let has_older_devices = releases.device_counts.keys().any(|release| *release != releases.server);
+    if needed.names.is_empty() && has_older_devices && releases.format_level == releases.max_format_level {
+        finding.details.insert(0, "Only devices with the newest app count, so update the app on the others.".into());
+    }
     Some(finding)
 }
 
@@ -380,6 +385,18 @@ mod tests {
         let needed_devices = Some(NeededDevices { count: 2, ..NeededDevices::default() });
         let text = format_findings(ServerStatus { needed_devices, ..ServerStatus::default() }, None);
         assert!(text.contains("off or away") && !text.contains("new ones"), "{text}");
+    }
+
+    #[test]
+    fn a_site_of_the_newest_level_asks_for_upgrades_if_it_lacks_devices() {
+        let mut status = ServerStatus { needed_devices: NeededDevices::find_site_shortfall(2), ..Default::default() };
+        let device_counts = [("0.4".into(), 9), ("0.5".into(), 2)].into();
+        status.releases =
+            ReleaseStatus { server: "0.5".into(), max_format_level: 5, device_counts, ..Default::default() };
+        for format_level in [4, 5] {
+            status.releases.format_level = format_level;
+            assert_eq!(format_findings(status.clone(), None).contains("update the app"), format_level == 5);
+        }
     }
 
     #[test]

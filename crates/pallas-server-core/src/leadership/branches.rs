@@ -132,8 +132,7 @@ impl Leadership {
     }
 
     pub(super) fn has_branch_changes(&mut self, context: &mut Context) -> bool {
-        let level = self.value().membership.format_level;
-        self.proposer.unproposed_branches.values().any(|other| other.membership.format_level <= level)
+        self.proposer.has_recordable_branch()
             || !self.proposer.unproposed_ancestors.is_empty()
             || !list_retained_ancestors(context, self.value()).is_empty()
             || !self.list_finished_sources(context).is_empty()

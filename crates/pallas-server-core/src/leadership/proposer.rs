@@ -206,6 +206,22 @@ impl Proposer {
         })
     }
 
+    /// Returns whether an unproposed branch needs no higher format level than the site has.
+    pub fn has_recordable_branch(&self) -> bool {
+        let level = self.newest_value().membership.format_level;
+        self.unproposed_branches.values().any(|other| other.membership.format_level <= level)
+    }
+
+    fn holds_unproposed_branch(&self, context: &Context, roster: &Roster, member: Member) -> bool {
+        let connections = roster.iter_connections().filter(|&(_, other)| other == member);
+        let mut versions =
+            connections.filter_map(|(connection, _)| context.sessions.get(&connection)).flat_map(|session| {
+                let retained_version = session.retained_value.as_ref().map(|value| value.version());
+                session.report.iter().map(|report| report.value_version).chain(retained_version)
+            });
+        !self.unproposed_branches.is_empty() && versions.any(|version| self.unproposed_branches.contains_key(&version))
+    }
+
     fn can_store_value(&self, context: &Context, member: Member) -> bool {
         context.presence.supports_level(member, self.newest_value().membership.format_level)
     }
@@ -225,7 +241,7 @@ impl Proposer {
         // A witness may hold the only copy of an unproposed branch.
         let is_witness = (self.witnesses.contains(&member) || self.pending_trims.contains_key(&member))
             && !self.withheld_members.contains(&member)
-            && self.unproposed_branches.is_empty();
+            && !self.has_recordable_branch();
         let is_recipient = value.membership.is_voter(&member) || is_witness;
         if is_recipient
             && self.can_store_value(context, member)
@@ -233,7 +249,7 @@ impl Proposer {
             && self.get_accepted_version(&member) < value.version()
         {
             if self.must_keep_value(context, roster, member)
-                || !self.unproposed_branches.is_empty()
+                || self.holds_unproposed_branch(context, roster, member)
                 || self.needs_retained_value(context, roster, member)
             {
                 self.retaining_members.insert(member);

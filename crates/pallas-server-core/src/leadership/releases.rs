@@ -29,7 +29,7 @@ impl Leadership {
         if self.is_restore_point_committed() {
             self.reconfiguration.format_level = if is_feasible { level.max(target) } else { level };
         }
-        context.presence.format_level = self.value().membership.format_level;
+        context.presence.set_format_level(self.value().membership.format_level);
         context.presence.member_format_level = level.max(self.reconfiguration.format_level);
     }
 

@@ -54,6 +54,10 @@ pub enum AdministrationError {
          {0}; upgrade more devices first"
     )]
     TooFewUpgradedDevices(usize),
+    #[error(
+        "these connected devices may have what the site needs, but are too old; upgrade them or switch them off: {0}"
+    )]
+    RefusedDevices(String),
 }
 
 /// A command only changes state. Its effects follow with the next event, at the latest with the next timer.
@@ -85,6 +89,9 @@ impl Server {
     /// serving server gives up only deferred attachments.
     pub fn create_recovery_request(&self) -> Result<RecoveryRequest, AdministrationError> {
         let lost_attachments = self.check_blocked()?;
+        if !self.refused_devices.is_empty() {
+            return Err(AdministrationError::RefusedDevices(self.list_refused_devices().join(", ")));
+        }
         let seed_value = self.discovery.find_later_seed_value().map(|local| local.value.as_ref());
         let value = seed_value.filter(|_| self.leadership.is_none()).or(self.get_newest_value());
         let value = value.ok_or(AdministrationError::NoValue)?;

@@ -1,6 +1,7 @@
 //! Assembles a server's status from its parts.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use pallas_wire::compatibility::Release;
@@ -64,6 +65,10 @@ impl Server {
         self.context.sessions.values().map(|session| (session.member_key.to_string(), &session.peer)).collect()
     }
 
+    pub(super) fn list_refused_devices(&self) -> Vec<Arc<str>> {
+        Vec::from_iter(BTreeSet::from_iter(self.refused_devices.values().cloned()))
+    }
+
     fn get_release_status(&self) -> ReleaseStatus {
         let peers = self.context.sessions.values().map(|session| (session.peer.key, session.peer.release));
         let mut device_counts = BTreeMap::new();
@@ -78,7 +83,7 @@ impl Server {
             max_format_level: self.context.config.archive.max_format_level.0,
             device_counts: device_counts.into_iter().map(|(release, count)| (release.to_string(), count)).collect(),
             other_servers: servers.chain(addresses.map(|address| (address, Some("0.1".to_owned())))).collect(),
-            refused_devices: Vec::from_iter(BTreeSet::from_iter(self.refused_devices.values().cloned())),
+            refused_devices: self.list_refused_devices(),
         }
     }
 

@@ -83,3 +83,21 @@ fn revocation_requires_an_unrevoked_administrator_of_the_site() {
     assert!(list.insert(sign_revocation(1, Role::Administrator)));
     assert!(!list.insert(sign_revocation(9, Role::Administrator)));
 }
+
+#[test]
+fn the_hash_of_a_revocation_list_covers_only_its_sorted_keys() {
+    let create_list = |revocations: [Revocation; 2]| {
+        let mut list = RevocationList::default();
+        revocations.into_iter().for_each(|revocation| assert!(list.insert(revocation)));
+        list
+    };
+    let sign_with_fleet_key = |byte| Revocation::sign(&create_site(1), PublicKey([byte; 32]), None, &create_key(0));
+    let mut delegated = sign_revocation(9, Role::Administrator);
+    delegated.key = PublicKey([9; 32]);
+
+    let lists =
+        [[sign_with_fleet_key(8), sign_with_fleet_key(9)], [delegated, sign_with_fleet_key(8)]].map(create_list);
+
+    let expected = pallas_codec::hash::Hash::compute([[8; 32], [9; 32]].as_flattened());
+    assert_eq!(lists.map(|list| list.get_hash()), [expected; 2]);
+}

@@ -8,6 +8,14 @@ use pallas_wire::ids::Member;
 use super::{DeviceRecord, Presence};
 
 impl Presence {
+    /// The first page of a new level has the devices' releases.
+    pub fn set_format_level(&mut self, level: FormatLevel) {
+        let previous_level = std::mem::replace(&mut self.format_level, level);
+        if previous_level != FormatLevel::UNSET && previous_level < level {
+            self.invalidate_snapshot();
+        }
+    }
+
     pub fn record_release(&mut self, member: Member, release: Release) {
         let Some(device) = self.devices.get_mut(&self.get_holder_id(member)) else { return };
         if device.release.replace(release) != Some(release) && self.format_level >= FormatLevel::V0_5 {

@@ -37,7 +37,7 @@ fn start_blocked_spare(cluster: &mut Cluster, survivors: &[usize]) -> usize {
     spare
 }
 
-fn force_recovery(cluster: &mut Cluster, survivors: &[usize]) -> usize {
+pub(super) fn force_recovery(cluster: &mut Cluster, survivors: &[usize]) -> usize {
     let spare = start_blocked_spare(cluster, survivors);
     apply_new_order(cluster, spare);
     cluster.wait_for_state(spare, Serving);

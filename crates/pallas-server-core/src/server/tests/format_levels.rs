@@ -5,8 +5,9 @@ use pallas_wire::compatibility::{FormatLevel, Release};
 
 use super::cluster::Cluster;
 use super::device_node::DeviceNode;
+use super::forced_recovery::force_recovery;
 use super::server_node::ServerDisk;
-use crate::AdministrationError::TooFewUpgradedDevices;
+use crate::AdministrationError::{RefusedDevices, TooFewUpgradedDevices};
 use crate::GenesisState;
 use crate::ServerState::Serving;
 
@@ -106,4 +107,67 @@ fn the_first_commit_of_an_epoch_raises_a_site_of_level_2_or_3_to_level_4() {
         cluster.wait_for_state(spare, Serving);
         assert_eq!((get_level(&cluster, spare), cluster.get_log(spare)), (FormatLevel::V0_4, vec![write.id]));
     }
+}
+
+#[test]
+fn a_branch_of_level_5_is_salvaged_once_enough_devices_can_replace_the_voters_of_release_0_4() {
+    let mut cluster = start_old_site(19);
+    let mut new_devices = cluster.list_voters(0);
+    new_devices.extend(cluster.list_ensemble(0).into_iter().filter(|member| !cluster.list_voters(0).contains(member)));
+    new_devices.truncate(9);
+    let old_devices = cluster.list_devices_except(&new_devices);
+    upgrade_devices(&mut cluster, &new_devices);
+    cluster.disconnect_devices(&old_devices);
+    cluster.run_for_seconds(10);
+    cluster.servers[0].machine.raise_format_level().unwrap();
+    cluster.wait_until(|cluster| get_level(cluster, 0) == FormatLevel::V0_5);
+    let branch_write = cluster.save_write(new_devices[0]);
+    cluster.wait_until_sealed(0);
+    let spare = force_recovery(&mut cluster, &old_devices);
+
+    // Until then the site seals, and its devices delete their batches.
+    cluster.connect_devices(spare, &new_devices[..2]);
+    cluster.run_for_seconds(10);
+    cluster.save_write(old_devices[0]);
+    cluster.wait_until_sealed(spare);
+    cluster.run_for_seconds(10);
+    assert_eq!(get_level(&cluster, spare), FormatLevel::V0_4);
+    for member in cluster.list_ensemble(spare).into_iter().filter(|member| old_devices.contains(member)) {
+        let keys = cluster.devices[member].storage.list_keys(Table::Tail, &[], 1).unwrap();
+        assert!(keys.is_empty(), "device {member} keeps a sealed batch");
+    }
+
+    cluster.connect_devices(spare, &new_devices[2..]);
+    cluster.wait_until(|cluster| cluster.get_log(spare).contains(&branch_write.id));
+    assert_eq!(get_level(&cluster, spare), FormatLevel::V0_5);
+}
+
+#[test]
+fn no_recovery_request_gives_up_a_connected_device_that_only_needs_an_upgrade() {
+    let mut cluster = Cluster::start_site(7);
+    cluster.isolate_server(0);
+    cluster.devices[..3].iter_mut().for_each(|device| device.peer.release = Release::V0_3);
+    let spare = cluster.start_spare(&cluster.list_devices_except(&[]));
+    cluster.run_for_seconds(10);
+
+    let result = cluster.servers[spare].machine.create_recovery_request();
+
+    assert!(matches!(result, Err(RefusedDevices(names)) if names == "device-0, device-1, device-2"));
+}
+
+#[test]
+fn a_spare_knows_from_the_presence_page_which_absent_devices_can_vote() {
+    let (mut cluster, old_devices) = start_upgraded_site();
+    cluster.save_write(old_devices[0]);
+    cluster.wait_until_sealed(0);
+    let absent_devices = [old_devices[0], cluster.list_devices_except(&old_devices)[0]];
+    cluster.isolate_server(0);
+
+    let spare = cluster.start_spare(&cluster.list_devices_except(&absent_devices));
+    cluster.wait_for_state(spare, Serving);
+
+    let presence = &cluster.servers[spare].machine.context.presence;
+    let can_vote =
+        |device: usize| presence.supports_level(cluster.devices[device].acceptor.member(), FormatLevel::V0_5);
+    assert_eq!(absent_devices.map(can_vote), [false, true]);
 }

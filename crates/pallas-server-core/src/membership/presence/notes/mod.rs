@@ -1,14 +1,15 @@
 //! What the next server needs for its status pages, drills and backups, stored beside the presence statistics.
 
+mod legacy;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use pallas_codec::versioned::{DecodeError, Format, migrate};
+use pallas_codec::versioned::{DecodeError, Format};
 use pallas_wire::compatibility::FormatLevel;
 use pallas_wire::ids::Member;
 use pallas_wire::status::archive::AbsenceBound;
 use pallas_wire::stripe::HolderId;
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::marks::DeviceMarks;
@@ -56,35 +57,6 @@ struct PresencePage(PresenceSnapshot, SiteNotes, DeviceMarks, BTreeSet<String>, 
 
 /// A page of version 5 appends the devices that are not known to run release 0.5.
 type PageWithReleases = (PresencePage, Option<BTreeSet<Member>>);
-
-fn migrate_page<Old: DeserializeOwned + Into<PresencePage>>(
-    body: &[u8],
-) -> postcard::Result<(PageWithReleases, &[u8])> {
-    migrate::<Old, PresencePage>(body).map(|(page, trailing)| ((page, None), trailing))
-}
-
-/// It has no holder ids.
-type PageVersion3 = (PresenceSnapshot, SiteNotes, DeviceMarks, BTreeSet<String>);
-
-impl From<PageVersion3> for PresencePage {
-    fn from((snapshot, notes, marks, backup_paths): PageVersion3) -> Self {
-        Self(snapshot, notes, marks, backup_paths, BTreeMap::new())
-    }
-}
-
-/// Version 2 has no marks.
-impl From<(PresenceSnapshot, SiteNotes)> for PresencePage {
-    fn from((snapshot, notes): (PresenceSnapshot, SiteNotes)) -> Self {
-        (snapshot, notes, DeviceMarks::default(), BTreeSet::new()).into()
-    }
-}
-
-/// Version 1 has no notes.
-impl From<PresenceSnapshot> for PresencePage {
-    fn from(snapshot: PresenceSnapshot) -> Self {
-        (snapshot, SiteNotes::default()).into()
-    }
-}
 
 impl Presence {
     /// Records this server's wall clock and its `own` backups, and returns the site's backup record.
@@ -134,14 +106,8 @@ impl Presence {
     }
 
     pub fn restore_page(&mut self, payload: &[u8]) -> Result<(), DecodeError> {
-        let migrations = [
-            migrate_page::<PresenceSnapshot>,
-            migrate_page::<(PresenceSnapshot, SiteNotes)>,
-            migrate_page::<PageVersion3>,
-            migrate_page::<PresencePage>,
-        ];
         let (PresencePage(snapshot, stored, marks, backup_paths, holder_ids), outdated_members) =
-            PAGE_FORMAT.decode_migrating(payload, &migrations)?;
+            PAGE_FORMAT.decode_migrating(payload, legacy::PAGE_MIGRATIONS)?;
         self.restore_holder_ids(&holder_ids);
         self.page_unix_time = stored.unix_time;
         // A process that regains the epoch may read a page that it has written itself.
