@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use pallas_codec::compression::compress;
 use pallas_codec::entry::WritePosition;
 use pallas_codec::hash::Hash;
-use pallas_server_core::archive::{Work, WorkOutput};
+use pallas_server_core::archive::{HolderDigests, Work, WorkOutput};
 use pallas_server_core::merge_policy::MergePolicy;
 use pallas_wire::stripe::{Stripe, StripeContent};
 use rustc_hash::FxHashMap;
@@ -86,6 +86,9 @@ impl Workspace {
                 let fragment_size = Stripe { content, data_count, locations: Vec::new() }.fragment_size();
                 WorkOutput::Encoded { hash, fragments: vec![create_placeholder(fragment_size as usize); indexes.len()] }
             }
+            Work::DigestFragments(lists) => {
+                WorkOutput::Digested(lists.iter().map(|stripes| Ok(digest_ids(stripes))).collect())
+            }
             other => unreachable!("only a restore or a drill requests {other:?}"),
         }
     }
@@ -96,4 +99,15 @@ impl Workspace {
         self.stripe_sizes.insert(content.hash, content.size);
         content
     }
+}
+
+/// Hashes the id of each fragment in place of its bytes, so that the digests take their real space in a page.
+fn digest_ids(stripes: &[Stripe]) -> HolderDigests {
+    let mut digests = HolderDigests::default();
+    for stripe in stripes {
+        for location in &stripe.locations {
+            digests.toggle_fragment(location.holder, &[&stripe.hash().0[..], &[location.index]].concat());
+        }
+    }
+    digests
 }

@@ -191,6 +191,7 @@ impl Settings {
         if self.has_ample_storage() && self.storage_cap_bytes.start >= 1 << 20 {
             self.attachment_interval = Some(choose_value(rng, &[8, 24]));
             self.archive.max_page_stripes = choose_value(rng, &[2, 4, 8]);
+            self.archive.slice_stripe_count = choose_value(rng, &[2, 1_024]);
             self.archive.max_digested_bytes = choose_value(rng, &[1, 1 << 20]);
             self.archive.restore_policy = choose_value(rng, &[RestorePolicy::Full, RestorePolicy::DeferAttachments]);
         }

@@ -141,11 +141,15 @@ impl SimulatedStorage {
         values.filter_map(|value| Some(postcard::from_bytes::<Envelope>(value.get(1..)?).ok()?.write.id)).collect()
     }
 
-    /// Returns whether the fragment's stamp and data are intact. No simulated fragment has a second chunk.
     pub fn has_fragment(&self, id: FragmentId) -> bool {
+        self.read_fragment(id).is_some()
+    }
+
+    /// Returns `None` unless the fragment's stamp and data are intact. No simulated fragment has a second chunk.
+    pub fn read_fragment(&self, id: FragmentId) -> Option<Bytes> {
         let chunk_key = [&id.stripe.0[..], &[id.data_count, id.index, 0, 0, 0, 0]].concat();
-        let is_intact = |table: Table, key: &[u8]| matches!(self.get(table, key), Ok(Some(_)));
-        is_intact(Table::Fragments, &chunk_key) && is_intact(Table::FragmentStamps, &chunk_key[..chunk_key.len() - 4])
+        self.get(Table::FragmentStamps, &chunk_key[..chunk_key.len() - 4]).ok()??;
+        self.get(Table::Fragments, &chunk_key).ok()?
     }
 
     /// Lists each stripe fragment with its size.

@@ -99,6 +99,8 @@ pub enum RareState {
     JointValueAdopted,
     SteppedDown,
     StripesPrefetched,
+    SubpageKept,
+    DigestsPostponed,
     ReelectedWhileServing,
     RegressedMember,
     ClosedExtentRecovered,

@@ -67,6 +67,8 @@ pub struct ArchiveConfig {
     pub max_page_stripes: usize,
     /// The size of the stripes that one publication reads for the digests of its pages. A seal may wait for that.
     pub max_digested_bytes: u64,
+    /// With more attachments than this, scans and evaluations of readiness read them in slices, between which writes proceed.
+    pub slice_stripe_count: usize,
 }
 
 impl Default for ArchiveConfig {
@@ -97,6 +99,7 @@ impl Default for ArchiveConfig {
             max_range_bytes: 32 << 10,
             max_page_stripes: 256,
             max_digested_bytes: 128 << 20,
+            slice_stripe_count: 1_024,
         }
     }
 }

@@ -1,12 +1,14 @@
 //! Could this site rebuild now, and at its emptiest hour of the past week?
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
+use pallas_codec::hash::Hash;
 use pallas_wire::ids::Member;
 use pallas_wire::quorum::{FAULT_BOUND, GENESIS_VOTER_COUNT, get_voter_quorum};
 use pallas_wire::register::RegisterValue;
 use pallas_wire::simulation::Mutation;
-use pallas_wire::stripe::HolderId;
+use pallas_wire::stripe::{HolderId, Stripe};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::airtime::{TRANSPORT_OVERHEAD_FACTOR, estimate_pull_airtime};
@@ -29,6 +31,8 @@ const STORAGE_WARNING_DAYS: u64 = 42;
 const ADVISED_STORAGE_DAYS: u64 = 2 * STORAGE_WARNING_DAYS;
 /// A site is ready if it has the margin of promise 1.
 const READY_MARGIN: i32 = FAULT_BOUND as i32;
+/// The devices to bring are chosen for at most this many stripes. The next evaluation names those that the others need.
+const MAX_SHORTFALL_COUNT: usize = 4_096;
 
 impl QuorumNeed {
     pub fn find_shortfall(&self, presence: &Presence, is_present: impl Fn(HolderId) -> bool) -> Option<Shortfall> {
@@ -55,28 +59,100 @@ pub(crate) fn list_quorum_needs(value: &RegisterValue) -> Vec<QuorumNeed> {
     voter_needs.chain(ensemble_needs).collect()
 }
 
-/// Evaluates the site with those devices of `online` that are not just passing through a wake-up. Only the
-/// fragments of confirmed holders count, and none of a revoked or replaced store.
-pub(super) fn evaluate_readiness(
-    context: &Context,
-    manifest: &Manifest,
-    online: &FxHashSet<HolderId>,
-) -> ReadinessReport {
+/// What one set of devices has of the stripes that have been added so far.
+struct StripeCoverage {
+    present: FxHashSet<HolderId>,
+    /// Only the fragments of these count, and none of a revoked or replaced store.
+    confirmed: FxHashSet<HolderId>,
+    margin: i32,
+    blocked_count: usize,
+    /// Those of the last [`MAX_SHORTFALL_COUNT`] blocked stripes.
+    shortfalls: VecDeque<Shortfall>,
+}
+
+impl StripeCoverage {
+    fn new(context: &Context, present: FxHashSet<HolderId>) -> Self {
+        let is_confirmed = |&holder: &HolderId| {
+            context.state.confirmations.is_confirmed(holder)
+                && !context.presence.get_device(holder).is_some_and(DeviceRecord::is_excluded)
+        };
+        let confirmed = present.iter().copied().filter(is_confirmed).collect();
+        Self { present, confirmed, margin: i32::MAX, blocked_count: 0, shortfalls: VecDeque::new() }
+    }
+
+    fn add_stripe(&mut self, stripe: &Stripe) {
+        let margin = stripe.compute_margin(|holder| self.confirmed.contains(&holder));
+        self.margin = self.margin.min(margin);
+        let holders = stripe.locations.iter().map(|location| location.holder);
+        if margin < 0
+            && let Some(shortfall) =
+                Shortfall::find(stripe.data_count.into(), holders, |holder| self.present.contains(&holder))
+        {
+            self.blocked_count += 1;
+            if self.shortfalls.len() == MAX_SHORTFALL_COUNT {
+                self.shortfalls.pop_front();
+            }
+            self.shortfalls.push_back(shortfall);
+        }
+    }
+}
+
+/// Evaluates the site with the devices that were online at its start, and not just passing through a wake-up.
+pub(super) struct ReadinessEvaluation {
+    now: StripeCoverage,
+    /// With the time since that hour.
+    emptiest_hour: Option<(Duration, StripeCoverage)>,
+    pull_airtime: Duration,
+    unread_attachments: Vec<Hash>,
+}
+
+impl ReadinessEvaluation {
+    pub fn start(context: &Context, manifest: &Manifest, online: impl IntoIterator<Item = HolderId>) -> Self {
+        let is_awake = |holder: &HolderId| context.presence.get_device(*holder).is_some_and(DeviceRecord::is_awake);
+        let emptiest_hour = context.presence.list_past_attendance().min_by_key(|(age, holders)| (holders.len(), *age));
+        Self {
+            now: StripeCoverage::new(context, online.into_iter().filter(is_awake).collect()),
+            emptiest_hour: emptiest_hour
+                .map(|(age, holders)| (age, StripeCoverage::new(context, holders.into_iter().collect()))),
+            pull_airtime: Duration::ZERO,
+            unread_attachments: manifest.list_sliced_attachments(context.config),
+        }
+    }
+
+    /// Returns false if every slice has been read.
+    pub fn read_next_slice(&mut self, context: &Context, manifest: &Manifest) -> bool {
+        let start = self.unread_attachments.len().saturating_sub(context.config.slice_stripe_count);
+        let hashes = self.unread_attachments.split_off(start);
+        hashes.iter().filter_map(|&hash| manifest.get_stripe(hash)).for_each(|stripe| self.add_stripe(context, stripe));
+        !hashes.is_empty()
+    }
+
+    /// Reads the other stripes last, because merges replace them while the slices are read.
+    pub fn finish(mut self, context: &Context, manifest: &Manifest) -> ReadinessReport {
+        manifest.iter_unsliced_stripes(context.config).for_each(|stripe| self.add_stripe(context, stripe));
+        create_report(context, manifest, self)
+    }
+
+    fn add_stripe(&mut self, context: &Context, stripe: &Stripe) {
+        self.now.add_stripe(stripe);
+        if let Some((_, coverage)) = &mut self.emptiest_hour {
+            coverage.add_stripe(stripe);
+        }
+        self.pull_airtime +=
+            estimate_pull_airtime(&context.link.costs, stripe, |holder| self.now.present.contains(&holder));
+    }
+}
+
+fn create_report(context: &Context, manifest: &Manifest, evaluation: ReadinessEvaluation) -> ReadinessReport {
     let presence = &*context.presence;
-    let is_confirmed = &|holder| {
-        context.state.confirmations.is_confirmed(holder)
-            && !presence.get_device(holder).is_some_and(DeviceRecord::is_excluded)
-    };
-    let is_awake = |holder: &HolderId| presence.get_device(*holder).is_some_and(DeviceRecord::is_awake);
-    let present = &online.iter().copied().filter(is_awake).collect();
-    let (now, shortfalls) = evaluate_coverage(presence, manifest, &context.state.quorum_needs, present, is_confirmed);
-    let needed_sleepers = find_needed_sleepers(context, shortfalls, present.len());
+    let rebuild_time = estimate_rebuild_time(&context.link.costs, evaluation.pull_airtime, &evaluation.now.present);
+    let (now, shortfalls) = evaluate_coverage(presence, &context.state.quorum_needs, evaluation.now);
+    let needed_sleepers = find_needed_sleepers(context, shortfalls, now.device_count);
     let sleeper_wait_seconds = needed_sleepers.and_then(|sleepers| sleepers.wait_seconds);
-    let emptiest_hour = presence.list_past_attendance().min_by_key(|(age, holders)| (holders.len(), *age));
     // The voters and the ensemble follow attendance, so today's sets say nothing about another hour.
-    let emptiest_hour = emptiest_hour.map(|(age, holders)| EmptiestHour {
+    let emptiest_hour = evaluation.emptiest_hour.map(|(age, stripes)| EmptiestHour {
         seconds_ago: age.as_secs(),
-        coverage: evaluate_coverage(presence, manifest, &[], &holders.into_iter().collect(), is_confirmed).0,
+        coverage: evaluate_coverage(presence, &[], stripes).0,
     });
     let balances = context.compute_balances(manifest);
     let redundancy = balances.redundancy;
@@ -97,8 +173,7 @@ pub(super) fn evaluate_readiness(
     }
     advice.extend(context.state.is_salvaging.then_some(Advice::AwaitSalvage));
     advice.extend(list_storage_advice(&balances, context.state.space));
-    let expected_rebuild_seconds =
-        estimate_rebuild_time(&context.link.costs, manifest, present).as_secs() + sleeper_wait_seconds.unwrap_or(0);
+    let expected_rebuild_seconds = rebuild_time.as_secs() + sleeper_wait_seconds.unwrap_or(0);
     ReadinessReport {
         verdict: match (now.margin, advice.is_empty()) {
             (..0, _) => Verdict::Blocked,
@@ -174,38 +249,24 @@ fn list_storage_advice(balances: &Balances, space: Option<SpaceStatus>) -> Vec<A
 }
 
 /// Uses the measured link cost of each device in `present`.
-fn estimate_rebuild_time(costs: &LinkCosts, manifest: &Manifest, present: &FxHashSet<HolderId>) -> Duration {
-    let pulls = manifest
-        .iter_required_stripes()
-        .map(|stripe| estimate_pull_airtime(costs, stripe, |holder| present.contains(&holder)));
+fn estimate_rebuild_time(costs: &LinkCosts, pull_airtime: Duration, present: &FxHashSet<HolderId>) -> Duration {
     let sessions = present.iter().map(|&holder| costs.get_cost(holder).get_airtime(SESSION_BYTES));
-    SUCCESSION_DURATION + pulls.chain(sessions).sum::<Duration>().mul_f64(TRANSPORT_OVERHEAD_FACTOR)
+    SUCCESSION_DURATION + (pull_airtime + sessions.sum()).mul_f64(TRANSPORT_OVERHEAD_FACTOR)
 }
 
 fn evaluate_coverage(
     presence: &Presence,
-    manifest: &Manifest,
     quorum_needs: &[QuorumNeed],
-    present: &FxHashSet<HolderId>,
-    is_confirmed: &dyn Fn(HolderId) -> bool,
+    stripes: StripeCoverage,
 ) -> (Coverage, Vec<Shortfall>) {
+    let (present, blocked_stripe_count, mut shortfalls) =
+        (stripes.present, stripes.blocked_count, Vec::from(stripes.shortfalls));
     let is_present = |holder| present.contains(&holder);
     // A revoked device still votes, but joins no new ensemble.
     let usable = present.iter().filter(|&&holder| {
         presence.get_device(holder).is_none_or(|device| !device.is_online() || device.is_eligible())
     });
-    let mut margin = usable.count() as i32 - get_voter_quorum(GENESIS_VOTER_COUNT) as i32;
-    let mut shortfalls = Vec::new();
-    let confirmed: FxHashSet<HolderId> = present.iter().copied().filter(|&holder| is_confirmed(holder)).collect();
-    for stripe in manifest.iter_required_stripes() {
-        let stripe_margin = stripe.compute_margin(|holder| confirmed.contains(&holder));
-        margin = margin.min(stripe_margin);
-        if stripe_margin < 0 {
-            let holders = stripe.locations.iter().map(|location| location.holder);
-            shortfalls.extend(Shortfall::find(stripe.data_count.into(), holders, is_present));
-        }
-    }
-    let blocked_stripe_count = shortfalls.len();
+    let mut margin = stripes.margin.min(usable.count() as i32 - get_voter_quorum(GENESIS_VOTER_COUNT) as i32);
     for QuorumNeed { members, required_count } in
         quorum_needs.iter().filter(|_| !Mutation::ReadinessIgnoresQuorums.is_enabled())
     {

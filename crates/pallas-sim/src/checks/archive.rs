@@ -6,7 +6,7 @@ use std::sync::Arc;
 use pallas_codec::entry::LogEntry;
 use pallas_codec::hash::Hash;
 use pallas_codec::signing::PublicKey;
-use pallas_server_core::archive::{Manifest, Segment};
+use pallas_server_core::archive::{HolderDigests, Manifest, Segment};
 use pallas_wire::collection::ERASURE_COLLECTION;
 use pallas_wire::holder_message::HolderResponse;
 use pallas_wire::identity::Peer;
@@ -180,6 +180,27 @@ impl ArchiveMonitor {
         let missing = self.find_missing_fragment(value, device);
         let description = format_args!("{} lacks the listed {missing:?}", device.peer.name);
         environment.require(Check::Rule("D1"), missing.is_none(), description);
+        self.check_digests(environment, value, device);
+    }
+
+    /// Requires that each digest of `device` in the manifest of `value` is that of the fragments in its store.
+    fn check_digests(&self, environment: &mut Environment, value: &RegisterValue, device: Holder<'_>) {
+        let Some(manifest) = value.archive.manifest.as_ref().and_then(|root| self.manifests.get(&root.hash())) else {
+            return;
+        };
+        for page in manifest.iter_pages().filter_map(|page| manifest.get_page(page.hash())) {
+            let Some(digests) = &page.digests else { continue };
+            let mut stored = HolderDigests::default();
+            for stripe in &page.attachments {
+                let locations = stripe.locations.iter().filter(|location| location.holder == device.id);
+                let ids = locations.map(|location| stripe.get_fragment_id(location.index));
+                ids.filter_map(|id| device.storage.read_fragment(id))
+                    .for_each(|fragment| stored.toggle_fragment(device.id, &fragment));
+            }
+            let is_equal = stored.get_digest(device.id) == digests.get_digest(device.id);
+            let description = format_args!("a page has a wrong digest for {}", device.peer.name);
+            environment.require(Check::Rule("D1"), is_equal, description);
+        }
     }
 
     /// Returns a fragment that `value` lists for `device`, and that its store lacks.

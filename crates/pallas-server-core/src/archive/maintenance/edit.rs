@@ -84,7 +84,12 @@ impl Edit {
             }
             Self::Stage(placed) => {
                 let is_applicable = insert_stripes(manifest, placed);
-                manifest.staged_segments.extend(is_applicable.then(|| placed.segment.clone()));
+                let new_hashes = BTreeSet::from_iter(placed.new_stripes.iter().map(|stripe| stripe.hash()));
+                let attachments = placed.segment.split_stripes().1.iter().copied();
+                let new_attachments = attachments.filter(|hash| new_hashes.contains(hash)).collect();
+                manifest
+                    .staged_segments
+                    .extend(is_applicable.then(|| Segment { new_attachments, ..placed.segment.clone() }));
                 is_applicable
             }
             Self::Promote(positions) => promote_segment(manifest, positions).is_some(),
@@ -127,6 +132,7 @@ fn promote_segment(manifest: &mut Manifest, positions: &RangeInclusive<WritePosi
     let first_index = manifest.segments.iter().position(|input| input.positions.start() == positions.start())?;
     let last_index = manifest.segments.iter().position(|input| input.positions.end() == positions.end())?;
     RareState::SegmentsMerged.record();
+    merged.new_attachments.clear();
     merged.has_gaps = manifest.segments[first_index..=last_index].iter().any(|input| input.has_gaps);
     manifest.segments.splice(first_index..=last_index, [merged]);
     Some(())

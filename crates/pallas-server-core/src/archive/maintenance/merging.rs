@@ -13,6 +13,7 @@ use pallas_wire::quorum::FAULT_BOUND;
 use pallas_wire::simulation::{Mutation, RareState};
 use pallas_wire::stripe::Stripe;
 use pallas_wire::time::Instant;
+use rustc_hash::FxHashSet;
 
 use super::edit::{Edit, PlacedSegment};
 use super::jobs::{Jobs, Purpose};
@@ -161,7 +162,7 @@ impl Merger {
         for staged in &manifest.staged_segments {
             let positions = staged.positions.clone();
             let age = self.staged_at.get(positions.start()).map_or(Duration::MAX, |&time| context.now - time);
-            let stripes = || manifest.iter_segment_stripes(staged);
+            let stripes = || manifest.iter_built_stripes(staged);
             if is_as_durable_as_inputs(context, manifest, planner, staged, stripes())
                 && is_spread_like_inputs(context, manifest, planner, staged, stripes(), age)
             {
@@ -195,11 +196,11 @@ fn choose_merge_data_count(
     planner: &Planner,
     inputs: &[Segment],
 ) -> Option<u8> {
-    let input_stripes = inputs.iter().flat_map(|input| manifest.iter_segment_stripes(input));
+    let input_stripes = inputs.iter().flat_map(|input| manifest.iter_built_stripes(input));
     // A new server that lacks the presence statistics would take the holders that it has not met yet for lost.
     let mut locations = inputs
         .iter()
-        .filter_map(|input| manifest.iter_segment_stripes(input).next())
+        .filter_map(|input| manifest.iter_built_stripes(input).next())
         .flat_map(|stripe| &stripe.locations);
     if context.now < context.state.drained_at + context.config.presence_slot
         && locations.any(|location| context.presence.get_device(location.holder).is_none())
@@ -214,7 +215,7 @@ fn choose_merge_data_count(
     let balances = context.compute_balances(manifest);
     // A result that full devices keep from becoming as durable as its inputs would only stay staged.
     let compute_margin =
-        |input| manifest.iter_segment_stripes(input).map(|stripe| compute_required_margin(planner, stripe)).min();
+        |input| manifest.iter_built_stripes(input).map(|stripe| compute_required_margin(planner, stripe)).min();
     let required_count = inputs.iter().filter_map(compute_margin).max()? + i32::from(data_count);
     let candidates = balances.devices.iter().filter(|device| device.get_available_bytes(SpaceUse::Bulk) > 0);
     let has_space =
@@ -232,10 +233,10 @@ fn compute_required_margin(planner: &Planner, stripe: &Stripe) -> i32 {
 
 /// Returns what each new stripe of `result` must survive, or `None` if it replaces no stripe.
 pub(super) fn find_required_durability(manifest: &Manifest, planner: &Planner, result: &Segment) -> Option<Durability> {
-    let kept_hashes = BTreeSet::from_iter(&result.stripes);
+    let kept_hashes = FxHashSet::from_iter(&result.stripes);
     let inputs = || manifest.segments.iter().filter(|input| result.contains(input));
     let iter_replaced = || {
-        let stripes = inputs().flat_map(|input| manifest.iter_segment_stripes(input));
+        let stripes = inputs().flat_map(|input| manifest.iter_built_stripes(input));
         stripes.filter(|stripe| !kept_hashes.contains(&stripe.hash())).map(Arc::as_ref)
     };
     // An erasure does not wait for the few lost devices that the fault bound allows for, but it waits for a shift.
@@ -257,9 +258,9 @@ fn is_as_durable_as_inputs<'a>(
 ) -> bool {
     let compute_margin = |stripe: &Arc<Stripe>| compute_required_margin(planner, stripe);
     let inputs = || manifest.segments.iter().filter(|input| merged.contains(input));
-    let merged_hashes = BTreeSet::from_iter(&merged.stripes);
+    let merged_hashes = FxHashSet::from_iter(&merged.stripes);
     let iter_replaced =
-        |input| manifest.iter_segment_stripes(input).filter(|stripe| !merged_hashes.contains(&stripe.hash()));
+        |input| manifest.iter_built_stripes(input).filter(|stripe| !merged_hashes.contains(&stripe.hash()));
     let input_margins = inputs().filter_map(|input| iter_replaced(input).map(compute_margin).min());
     let required_margin = input_margins.max().unwrap_or(0);
     let input_stripes = || inputs().flat_map(iter_replaced);
@@ -270,7 +271,7 @@ fn is_as_durable_as_inputs<'a>(
         return false;
     }
     let required_durability = find_required_durability(manifest, planner, merged);
-    let input_hashes = BTreeSet::from_iter(inputs().flat_map(|input| &input.stripes));
+    let input_hashes = FxHashSet::from_iter(inputs().flat_map(|input| &input.stripes));
     let mut new_stripes = merged_stripes.filter(|stripe| !input_hashes.contains(&stripe.hash()));
     new_stripes.all(|stripe| {
         planner.compute_durable_margin(stripe) >= required_margin
@@ -300,7 +301,7 @@ fn is_spread_like_inputs<'a>(
         None => slot / BUSY_SPREAD_TIMEOUT_DIVISOR,
     };
     let input_holder_count = large_input
-        .and_then(|input| manifest.iter_segment_stripes(input).map(|stripe| planner.count_holders(stripe)).min());
+        .and_then(|input| manifest.iter_built_stripes(input).map(|stripe| planner.count_holders(stripe)).min());
     let on_site_count =
         presence.iter().filter(|(_, device)| device.is_awake() || presence.is_probably_asleep(device)).count();
     age >= timeout

@@ -3,6 +3,7 @@
 //! It exists only once this server has committed a value and verified its whole manifest, as rule D2 requires.
 
 mod arrivals;
+mod attachment_scan;
 mod audit;
 mod disk_failures;
 mod drill;
@@ -34,6 +35,7 @@ use pallas_wire::stripe::{ArchiveRoot, HolderId, Stripe};
 use pallas_wire::time::Instant;
 
 use self::arrivals::Arrivals;
+use self::attachment_scan::AttachmentScanner;
 use self::audit::{Auditor, Inventory};
 use self::disk_failures::{DiskFailures, EssentialWork};
 use self::drill::DrillRunner;
@@ -83,6 +85,7 @@ pub(super) struct Maintenance {
     presence_loader: Option<PresenceLoader>,
     sealer: Sealer,
     repairer: Repairer,
+    attachment_scanner: AttachmentScanner,
     merger: Merger,
     rewriter: Rewriter,
     importer: Importer,
@@ -125,6 +128,7 @@ impl Maintenance {
             presence_loader: unread_page.map(|hash| PresenceLoader::start(context, hash)),
             sealer: Sealer::default(),
             repairer: Repairer::new(context),
+            attachment_scanner: AttachmentScanner::default(),
             merger: Merger::new(),
             rewriter: Rewriter::default(),
             importer: Importer::default(),
@@ -306,7 +310,8 @@ impl Maintenance {
             BuildOutcome::Placing => {}
             BuildOutcome::Deferred(redundancy) => {
                 let is_local = self.stripe_states.create_local_filter();
-                self.publisher.queue_edits(None, repair::plan_narrowing(context, &self.manifest, redundancy, is_local))
+                let stripes = Vec::from_iter(self.manifest.iter_stripes().filter(|stripe| is_local(stripe.hash())));
+                self.publisher.queue_edits(None, repair::plan_narrowing(context, &self.manifest, redundancy, &stripes))
             }
             BuildOutcome::TooLarge(prefix) => {
                 sealing::shorten_seal(context, &mut self.jobs, &self.manifest, job, self.root.sealed, prefix)
@@ -492,13 +497,22 @@ impl Maintenance {
             if self.arrivals.is_scan_urgent(context, &self.manifest) {
                 self.next_scan_at = context.now;
             }
+            let (has_budget, is_local) = (self.repairer.has_budget(context), self.stripe_states.create_local_filter());
+            if self.attachment_scanner.read_slice_if_due(context, &self.manifest, has_budget, is_local) {
+                self.next_scan_at = context.now;
+            }
             if !self.rewriter.is_rewriting(&self.jobs) {
                 self.scan_manifest_if_due(context);
             }
-            let is_repaired = context.now < self.next_scan_at && !self.jobs.has_unfinished(JobKind::Repair);
+            let is_repaired = context.now < self.next_scan_at
+                && !self.jobs.has_unfinished(JobKind::Repair)
+                && self.attachment_scanner.is_idle();
             let is_local = self.stripe_states.create_local_filter();
             if is_repaired
-                && self.arrivals.on_repairs_finished(|| repair::has_urgent_repairs(context, &self.manifest, is_local))
+                && self.arrivals.on_repairs_finished(|| {
+                    self.attachment_scanner.has_found_risk
+                        || repair::has_urgent_repairs(context, &self.manifest, is_local)
+                })
             {
                 self.garbage.schedule_next_burst(context);
             }
@@ -573,9 +587,10 @@ impl Maintenance {
             let manifest = &self.manifest;
             let pages =
                 BTreeSet::from_iter(manifest.segments.iter().flat_map(Segment::iter_pages).chain(manifest.root));
-            let is_selected = |hash| pages.contains(&hash) && self.stripe_states.get_state(hash) == StripeState::Local;
+            let local = pages.into_iter().filter(|&hash| self.stripe_states.get_state(hash) == StripeState::Local);
+            let stripes = Vec::from_iter(local.filter_map(|hash| manifest.get_stripe(hash)));
             let mut planner = Planner::new(context, manifest, Redundancy::measure(context.presence, manifest));
-            self.repairer.start_repair(context, &mut self.jobs, manifest, &mut planner, is_selected);
+            self.repairer.start_repair(context, &mut self.jobs, manifest, &mut planner, &stripes);
         }
     }
 
@@ -592,23 +607,26 @@ impl Maintenance {
         self.next_scan_at = context.now + context.config.scan_interval;
         context.schedule_timer(self.next_scan_at);
         self.merger.is_check_due = true;
-        self.arrivals.on_scan();
+        if self.attachment_scanner.is_idle() {
+            self.arrivals.on_scan();
+        }
 
         let redundancy = Redundancy::measure(context.presence, &self.manifest);
         let mut planner = Planner::new(context, &self.manifest, redundancy);
         let edits = self.merger.resolve_staged_segments(context, &self.manifest, &planner);
         self.publisher.queue_edits(None, edits);
         let is_local = self.stripe_states.create_local_filter();
+        let stripes = self.attachment_scanner.take_scanned_stripes(context, &self.manifest, is_local);
         // The fragments of a running merge are not listed yet, so the capacity looks smaller than it is.
         if !self.jobs.has_unfinished(JobKind::Merge) && !self.garbage.is_backlogged() {
-            self.publisher.queue_edits(None, repair::plan_narrowing(context, &self.manifest, redundancy, is_local));
+            self.publisher.queue_edits(None, repair::plan_narrowing(context, &self.manifest, redundancy, &stripes));
         }
         if self.publisher.is_idle() {
             let mut has_more_work =
-                self.repairer.start_repair(context, &mut self.jobs, &self.manifest, &mut planner, is_local);
+                self.repairer.start_repair(context, &mut self.jobs, &self.manifest, &mut planner, &stripes);
             if !self.jobs.has_unfinished(JobKind::Repair) {
                 has_more_work =
-                    spreading::start_spreading(context, &mut self.jobs, &self.manifest, &mut planner, is_local);
+                    spreading::start_spreading(context, &mut self.jobs, &self.manifest, &mut planner, &stripes);
             } else if planner.layout.spreads_any_stripe() {
                 // Each wake-up causes a small repair, which must not take the place of spreading.
                 has_more_work = true;

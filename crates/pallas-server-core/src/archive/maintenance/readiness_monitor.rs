@@ -6,23 +6,38 @@ use std::time::Duration;
 use pallas_wire::holder_message::HolderRequest;
 use pallas_wire::stripe::{FragmentId, HolderId};
 use pallas_wire::time::Instant;
+use rustc_hash::FxHashSet;
 
 use super::audit::Auditor;
 use crate::archive::context::Context;
 use crate::archive::effect::{AdminReply, RequestId};
 use crate::archive::manifest::Manifest;
-use crate::archive::readiness::evaluate_readiness;
+use crate::archive::readiness::ReadinessEvaluation;
 use crate::archive::status::ReadinessReport;
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
+const SLICE_INTERVAL: Duration = Duration::from_millis(20);
+/// An evaluation that took slices is followed by a pause of this multiple of its duration.
+const PAUSE_MULTIPLE: u32 = 4;
+
+struct RunningEvaluation {
+    evaluation: ReadinessEvaluation,
+    /// Empty for a periodic evaluation.
+    waiting_requests: Vec<RequestId>,
+    started_at: Instant,
+    next_slice_at: Instant,
+}
 
 #[derive(Default)]
 pub(super) struct ReadinessMonitor {
     pub last_report: Option<ReadinessReport>,
     probe: Option<LivenessProbe>,
-    /// The requests that arrived during `probe`, whose earlier answers say nothing about the present.
+    /// The requests that arrived during a check, whose earlier answers say nothing about the present.
     queued_requests: Vec<RequestId>,
+    running: Option<RunningEvaluation>,
     next_evaluation_at: Instant,
+    /// No periodic evaluation starts before this time.
+    paused_until: Instant,
 }
 
 impl ReadinessMonitor {
@@ -32,7 +47,8 @@ impl ReadinessMonitor {
     }
 
     fn start_queued_probe(&mut self, context: &mut Context, manifest: &Manifest) {
-        if self.probe.is_none() && !self.queued_requests.is_empty() {
+        let is_checking = self.running.as_ref().is_some_and(|running| !running.waiting_requests.is_empty());
+        if self.probe.is_none() && !is_checking && !self.queued_requests.is_empty() {
             self.probe
                 .insert(LivenessProbe::start(context, manifest))
                 .waiting_requests
@@ -48,28 +64,65 @@ impl ReadinessMonitor {
     pub fn answer_finished_check(&mut self, context: &mut Context, manifest: &Manifest, auditor: &mut Auditor) {
         let Some(probe) = self.probe.take_if(|probe| probe.is_over(context, auditor)) else { return };
         probe.faulty_holders.iter().for_each(|&holder| auditor.require_confirmation(context, holder));
-        let report = evaluate_readiness(context, manifest, &probe.live_holders.into_iter().collect());
-        for request in probe.waiting_requests {
-            context.send_reply(request, Ok(AdminReply::Readiness(Box::new(report.clone()))));
-        }
-        self.last_report = Some(report);
-        self.start_queued_probe(context, manifest);
+        self.start_evaluation(context, manifest, probe.live_holders, probe.waiting_requests);
     }
 
     pub fn evaluate_if_due(&mut self, context: &mut Context, manifest: &Manifest, auditor: &Auditor) {
         if std::mem::take(&mut context.state.is_readiness_outdated) {
             self.next_evaluation_at = self.next_evaluation_at.min(context.now + context.config.readiness_delay);
         }
-        if context.is_due(self.next_evaluation_at) && !auditor.is_confirming_holders(context) {
-            let online = context.presence.iter().filter(|(_, device)| device.is_online()).map(|(holder, _)| holder);
-            self.last_report = Some(evaluate_readiness(context, manifest, &online.collect()));
+        self.continue_evaluation(context, manifest);
+        if self.running.is_none()
+            && context.is_due(self.next_evaluation_at.max(self.paused_until))
+            && !auditor.is_confirming_holders(context)
+        {
+            let online =
+                context.presence.iter().filter(|(_, device)| device.is_online()).map(|(holder, _)| holder).collect();
             self.next_evaluation_at = context.now + context.config.scan_interval.max(context.config.readiness_delay);
             context.schedule_timer(self.next_evaluation_at);
+            self.start_evaluation(context, manifest, online, Vec::new());
         }
     }
 
+    /// Replaces a periodic evaluation that is running.
+    fn start_evaluation(
+        &mut self,
+        context: &mut Context,
+        manifest: &Manifest,
+        online: BTreeSet<HolderId>,
+        waiting_requests: Vec<RequestId>,
+    ) {
+        let evaluation = ReadinessEvaluation::start(context, manifest, online);
+        self.running = Some(RunningEvaluation {
+            evaluation,
+            waiting_requests,
+            started_at: context.now,
+            next_slice_at: context.now,
+        });
+        self.continue_evaluation(context, manifest);
+    }
+
+    fn continue_evaluation(&mut self, context: &mut Context, manifest: &Manifest) {
+        let Some(mut running) = self.running.take_if(|running| context.is_due(running.next_slice_at)) else { return };
+        if running.evaluation.read_next_slice(context, manifest) {
+            let next_slice_at = context.now + SLICE_INTERVAL;
+            context.schedule_timer(next_slice_at);
+            self.running = Some(RunningEvaluation { next_slice_at, ..running });
+            return;
+        }
+        let report = running.evaluation.finish(context, manifest);
+        for request in running.waiting_requests {
+            context.send_reply(request, Ok(AdminReply::Readiness(Box::new(report.clone()))));
+        }
+        self.last_report = Some(report);
+        self.paused_until = context.now + (context.now - running.started_at) * PAUSE_MULTIPLE;
+        self.start_queued_probe(context, manifest);
+    }
+
     pub fn into_waiting_requests(self) -> Vec<RequestId> {
-        self.probe.into_iter().flat_map(|probe| probe.waiting_requests).chain(self.queued_requests).collect()
+        let probed = self.probe.into_iter().flat_map(|probe| probe.waiting_requests);
+        let evaluated = self.running.into_iter().flat_map(|running| running.waiting_requests);
+        probed.chain(evaluated).chain(self.queued_requests).collect()
     }
 }
 
@@ -90,11 +143,14 @@ impl LivenessProbe {
     fn start(context: &mut Context, manifest: &Manifest) -> Self {
         let online = context.presence.iter().filter(|(_, device)| device.is_online());
         let mut samples: BTreeMap<HolderId, Option<FragmentId>> = online.map(|(holder, _)| (holder, None)).collect();
-        for stripe in manifest.iter_required_stripes() {
-            for location in &stripe.locations {
-                samples
-                    .entry(location.holder)
-                    .and_modify(|sample| *sample = Some(stripe.get_fragment_id(location.index)));
+        let mut unsampled =
+            FxHashSet::from_iter(samples.keys().copied().filter(|&holder| manifest.get_listed_bytes(holder) > 0));
+        for stripe in manifest.iter_required_stripes().rev() {
+            for location in stripe.locations.iter().rev().filter(|location| unsampled.remove(&location.holder)) {
+                samples.insert(location.holder, Some(stripe.get_fragment_id(location.index)));
+            }
+            if unsampled.is_empty() {
+                break;
             }
         }
         let mut unanswered = BTreeMap::new();

@@ -42,7 +42,13 @@ impl Repairer {
         self.updated_at = context.now;
     }
 
-    /// Starts a job for the stripes that are closest to being lost, then for those closest to being unreachable.
+    /// Returns whether stripes that are not at risk may be repaired.
+    pub fn has_budget(&mut self, context: &Context) -> bool {
+        self.refill_budget(context);
+        self.available_seconds > 0.0 && context.now >= context.state.early_seal_time
+    }
+
+    /// Starts a job for those of the local `stripes` that are closest to being lost, then to being unreachable.
     /// Returns whether the job has reached its size limit, so that more stripes may need repair.
     pub fn start_repair(
         &mut self,
@@ -50,15 +56,11 @@ impl Repairer {
         jobs: &mut Jobs,
         manifest: &Manifest,
         planner: &mut Planner,
-        is_local: impl Fn(Hash) -> bool,
+        stripes: &[&Arc<Stripe>],
     ) -> bool {
-        self.refill_budget(context);
         let staged = manifest.list_staged_stripes();
-        let mut candidates: Vec<&Arc<Stripe>> = manifest
-            .iter_stripes()
-            .filter(|stripe| is_local(stripe.hash()))
-            .filter(|stripe| staged.contains(&stripe.hash()) || planner.needs_repair(stripe))
-            .collect();
+        let mut candidates = stripes.to_vec();
+        candidates.retain(|stripe| staged.contains(&stripe.hash()) || planner.needs_repair(stripe));
         candidates.sort_by_cached_key(|stripe| {
             (staged.contains(&stripe.hash()), !planner.is_at_risk(stripe), planner.compute_present_margin(stripe))
         });
@@ -66,8 +68,7 @@ impl Repairer {
         let mut selected = Vec::new();
         let mut job_bytes = 0;
         for stripe in candidates {
-            let is_within_budget = self.available_seconds > 0.0 && context.now >= context.state.early_seal_time
-                || planner.is_at_risk(stripe);
+            let is_within_budget = self.has_budget(context) || planner.is_at_risk(stripe);
             if job_bytes >= MAX_JOB_BYTES || !is_within_budget {
                 break;
             }
@@ -94,27 +95,27 @@ pub(super) fn start_repair_job(context: &mut Context, jobs: &mut Jobs, planner: 
     }
 }
 
-/// Returns whether the online devices could take fragments of a required stripe that is at risk.
+/// Returns whether the online devices could take fragments of an unsliced stripe that is at risk.
 pub(super) fn has_urgent_repairs(context: &Context, manifest: &Manifest, is_local: impl Fn(Hash) -> bool) -> bool {
     let mut planner = Planner::new(context, manifest, Redundancy::measure(context.presence, manifest));
-    manifest.iter_required_stripes().filter(|stripe| is_local(stripe.hash())).any(|stripe| {
+    manifest.iter_unsliced_stripes(context.config).filter(|stripe| is_local(stripe.hash())).any(|stripe| {
         planner.is_at_risk(stripe) && !planner.plan_additions(stripe, SpaceUse::Record, &BTreeSet::new()).is_empty()
     })
 }
 
-/// Narrows only the stripes that `is_local` accepts, because no other could be repaired.
+/// The server's disk must have `stripes`, because no other could be repaired.
 pub(super) fn plan_narrowing(
     context: &Context,
     manifest: &Manifest,
     redundancy: Redundancy,
-    is_local: impl Fn(Hash) -> bool,
+    stripes: &[&Arc<Stripe>],
 ) -> Vec<Edit> {
     let mut planner = Planner::new(context, manifest, redundancy);
     let plan_edit = |stripe: &Arc<Stripe>| {
         let removed = planner.plan_removals(stripe);
         (!removed.is_empty()).then(|| Edit::remove_locations(stripe.hash(), stripe.data_count, removed))
     };
-    manifest.iter_stripes().filter(|stripe| is_local(stripe.hash())).filter_map(plan_edit).collect()
+    stripes.iter().copied().filter_map(plan_edit).collect()
 }
 
 /// Lists only the fragments that the job itself stamped (rule D1).

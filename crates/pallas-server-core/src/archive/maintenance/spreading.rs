@@ -1,9 +1,11 @@
 //! Spreads stripes over more devices while the link is idle.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
-use pallas_codec::hash::Hash;
+use pallas_wire::stripe::Stripe;
+use rustc_hash::FxHashSet;
 
 use super::jobs::Jobs;
 use super::repair::{MAX_JOB_BYTES, start_repair_job};
@@ -24,27 +26,25 @@ pub(super) fn is_link_idle(context: &Context) -> bool {
         <= period.mul_f64(MAX_IDLE_AIRTIME_SHARE)
 }
 
-/// Starts a job for the stripes with the fewest holders for their k, those of the largest segment last.
+/// Starts a job for those of the local `stripes` with the fewest holders for their k, those of the largest segment last.
 /// Returns whether it has reached its size limit.
 pub(super) fn start_spreading(
     context: &mut Context,
     jobs: &mut Jobs,
     manifest: &Manifest,
     planner: &mut Planner,
-    is_local: impl Fn(Hash) -> bool,
+    stripes: &[&Arc<Stripe>],
 ) -> bool {
     if !planner.layout.spreads_any_stripe() || !is_link_idle(context) {
         return false;
     }
     planner.width = Width::Spread;
     let staged = manifest.list_staged_stripes();
-    let mut stripes = Vec::from_iter(
-        manifest.iter_stripes().filter(|stripe| is_local(stripe.hash()) && planner.can_spread_now(stripe)),
-    );
+    let mut stripes = Vec::from_iter(stripes.iter().copied().filter(|stripe| planner.can_spread_now(stripe)));
     let largest = manifest.segments.iter().max_by_key(|segment| segment.raw_bytes);
     let bulk_segments =
         manifest.iter_all_segments().filter(|segment| largest.is_some_and(|largest| segment.contains(largest)));
-    let bulk: BTreeSet<&Hash> = bulk_segments.flat_map(|segment| &segment.stripes).collect();
+    let bulk = FxHashSet::from_iter(bulk_segments.flat_map(|segment| &segment.stripes));
     stripes.sort_by_cached_key(|stripe| {
         (
             bulk.contains(&stripe.hash()),

@@ -24,6 +24,7 @@ use serde::{Deserialize, Serialize};
 pub use self::digests::HolderDigests;
 pub use self::page::Page;
 pub(super) use self::pagination::Pagination;
+use super::config::ArchiveConfig;
 use super::effect::SegmentListing;
 
 const ROOT_FORMAT: Format = Format::new("manifest root", 1);
@@ -45,6 +46,9 @@ pub struct Segment {
     /// How many of `stripes`, at their end, each hold one chunk of an attachment.
     #[serde(skip)]
     pub attachment_count: usize,
+    /// The attachments of a staged segment that its inputs lack. Only the stripes of 0.1 have attachments within blocks.
+    #[serde(skip)]
+    pub(super) new_attachments: Vec<Hash>,
 }
 
 impl Segment {
@@ -55,7 +59,8 @@ impl Segment {
         stripes: Vec<Hash>,
         attachment_count: usize,
     ) -> Self {
-        Self { positions, raw_bytes, has_gaps: false, page: None, subpages: Vec::new(), stripes, attachment_count }
+        let (subpages, new_attachments) = Default::default();
+        Self { positions, raw_bytes, has_gaps: false, page: None, subpages, stripes, attachment_count, new_attachments }
     }
 
     /// Returns the other stripes, and those of attachments.
@@ -63,20 +68,25 @@ impl Segment {
         self.stripes.split_at(self.stripes.len().saturating_sub(self.attachment_count))
     }
 
+    /// Iterates over the stripes but the attachments that merges take over.
+    fn iter_built_stripes(&self) -> impl Iterator<Item = &Hash> {
+        self.split_stripes().0.iter().chain(&self.new_attachments)
+    }
+
     /// Iterates over the subpages and the page.
-    pub(super) fn iter_pages(&self) -> impl Iterator<Item = Hash> {
+    pub(super) fn iter_pages(&self) -> impl DoubleEndedIterator<Item = Hash> {
         self.subpages.iter().copied().chain(self.page)
     }
 
     /// Iterates over the stripes and the pages.
-    pub(super) fn iter_hashes(&self) -> impl Iterator<Item = Hash> {
+    pub(super) fn iter_hashes(&self) -> impl DoubleEndedIterator<Item = Hash> {
         self.stripes.iter().copied().chain(self.iter_pages())
     }
 
     /// Removes the stripes and the subpages with `hashes`.
     pub(super) fn remove_stripes(&mut self, hashes: &BTreeSet<Hash>) {
         self.attachment_count = self.split_stripes().1.iter().filter(|hash| !hashes.contains(hash)).count();
-        for listed in [&mut self.stripes, &mut self.subpages] {
+        for listed in [&mut self.stripes, &mut self.subpages, &mut self.new_attachments] {
             if listed.extract_if(.., |hash| hashes.contains(hash)).count() > 0 {
                 self.page = None;
             }
@@ -212,17 +222,43 @@ impl Manifest {
         segment.stripes.iter().filter_map(|&hash| self.get_stripe(hash))
     }
 
+    /// Iterates over the stripes of `segment` that a merge has built, or would replace.
+    pub(super) fn iter_built_stripes<'a>(&'a self, segment: &'a Segment) -> impl Iterator<Item = &'a Arc<Stripe>> {
+        segment.iter_built_stripes().filter_map(|&hash| self.get_stripe(hash))
+    }
+
     /// Iterates over the stripes that a restore waits for.
-    pub fn iter_required_stripes(&self) -> impl Iterator<Item = &Arc<Stripe>> {
+    pub fn iter_required_stripes(&self) -> impl DoubleEndedIterator<Item = &Arc<Stripe>> {
         self.iter_required_hashes().filter_map(|hash| self.get_stripe(hash))
     }
 
-    pub(super) fn iter_required_hashes(&self) -> impl Iterator<Item = Hash> {
+    pub(super) fn iter_required_hashes(&self) -> impl DoubleEndedIterator<Item = Hash> {
         self.segments.iter().flat_map(Segment::iter_hashes).chain(self.root)
     }
 
+    /// Returns the attachments if they are too many to read at once, and otherwise none.
+    pub(super) fn list_sliced_attachments(&self, config: &ArchiveConfig) -> Vec<Hash> {
+        let segments = self.segments.iter().filter(|_| self.has_sliced_attachments(config));
+        Vec::from_iter(segments.map(|segment| segment.split_stripes().1)).concat()
+    }
+
+    /// Iterates over the required stripes that [`Self::list_sliced_attachments`] omits.
+    pub(super) fn iter_unsliced_stripes(&self, config: &ArchiveConfig) -> impl Iterator<Item = &Arc<Stripe>> + use<'_> {
+        let is_sliced = self.has_sliced_attachments(config);
+        let hashes = self.segments.iter().flat_map(move |segment| {
+            let stripes = if is_sliced { segment.split_stripes().0 } else { &segment.stripes };
+            stripes.iter().copied().chain(segment.iter_pages())
+        });
+        hashes.chain(self.root).filter_map(|hash| self.get_stripe(hash))
+    }
+
+    fn has_sliced_attachments(&self, config: &ArchiveConfig) -> bool {
+        self.segments.iter().map(|segment| segment.attachment_count).sum::<usize>() > config.slice_stripe_count
+    }
+
+    /// Omits the attachments that a staged segment shares with its inputs.
     pub(super) fn list_staged_stripes(&self) -> BTreeSet<&Hash> {
-        self.staged_segments.iter().flat_map(|segment| &segment.stripes).collect()
+        self.staged_segments.iter().flat_map(Segment::iter_built_stripes).collect()
     }
 
     pub(super) fn iter_all_segments(&self) -> impl Iterator<Item = &Segment> {

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use pallas_codec::hash::Hash;
 use pallas_wire::compatibility::FormatLevel;
+use pallas_wire::simulation::RareState;
 use pallas_wire::stripe::Stripe;
 use rustc_hash::FxHashSet;
 
@@ -70,6 +71,7 @@ impl Pagination {
                 byte_count += draft.sum_undigested_bytes();
                 draft.hash = None;
             } else {
+                RareState::DigestsPostponed.record();
                 (draft.page.digests, draft.undigested) = (None, Vec::new());
             }
         }
@@ -105,7 +107,9 @@ impl Pagination {
                     page.record_subpages.push(stripe);
                     page.subpage_record_count += draft.page.records.len();
                 }
-                if draft.hash.is_none() {
+                if draft.hash.is_some() {
+                    RareState::SubpageKept.record();
+                } else {
                     manifest.insert_page(hash, draft.page);
                 }
             }

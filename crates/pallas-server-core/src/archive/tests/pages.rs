@@ -119,8 +119,7 @@ fn a_merge_keeps_the_subpages_of_attachments_and_their_digests() {
 
     assert!(!previous_subpages.is_empty() && previous_subpages.is_subset(&list_subpages(&site)));
     assert_digests_match(&mut site);
-    site.run_for(2 * MINUTE);
-    assert!(site.is_storage_exact());
+    site.run_until(Site::is_storage_exact);
     site.rebuild_from_devices();
 }
 
@@ -167,6 +166,33 @@ fn a_site_of_level_4_has_flat_pages_until_it_is_upgraded() {
     assert!(iter_pages(&site).all(|(_, page)| page.records.len().max(page.attachments.len()) <= MAX_PAGE_STRIPES));
     assert_digests_match(&mut site);
     site.rebuild_from_devices();
+}
+
+#[test]
+fn attachments_that_are_read_in_slices_are_all_repaired_and_counted() {
+    let mut site = start_site(ArchiveConfig { slice_stripe_count: 4, ..create_config() }, FormatLevel::V0_5, 5);
+    let check_margin = |site: &mut Site| match site.send_admin_request(AdminRequest::CheckReadiness) {
+        Ok(AdminReply::Readiness(report)) => report.now.margin,
+        other => panic!("the check gave {other:?}"),
+    };
+    let initial_margin = check_margin(&mut site);
+    let attachments = get_attachments(&site).to_vec();
+    let hashes = [attachments[0], attachments[attachments.len() / 2], attachments[attachments.len() - 1]];
+    let count_locations = |site: &Site, hash| site.manifest().get_stripe(hash).unwrap().locations.len();
+
+    for hash in hashes {
+        site.is_failing =
+            |work| matches!(work, Work::EncodeFragments { data_count: 1, indexes, .. } if indexes.len() < DEVICE_COUNT);
+        while count_locations(&site, hash) > 3 {
+            lose_one_fragment(&mut site, hash);
+        }
+        assert_eq!(check_margin(&mut site), 2);
+
+        site.is_failing = |_| false;
+        site.run_until(|site| count_locations(site, hash) >= DEVICE_COUNT);
+        assert_eq!(check_margin(&mut site), initial_margin);
+    }
+    assert_digests_match(&mut site);
 }
 
 #[test]
