@@ -11,6 +11,7 @@
 
 pub mod acceptor;
 mod attachments;
+mod block_encoding;
 mod cache;
 mod client;
 mod error;
@@ -51,6 +52,7 @@ use rand::Rng;
 
 use self::attachments::OpenUploads;
 pub use self::attachments::{UploadPart, UploadState, UploadStep};
+pub use self::block_encoding::{BlockJob, EncodedBlock};
 pub use self::client::Client;
 pub use self::error::ClientError;
 pub use self::idempotency::REMEMBERED_IDEMPOTENCY_KEY_COUNT;
@@ -70,6 +72,7 @@ pub enum Input {
     Message { connection: ConnectionId, message: ServerMessage },
     Disconnected { connection: ConnectionId },
     PowerChanged { is_charging: bool },
+    BlockEncoded(EncodedBlock),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -131,6 +134,7 @@ impl Device {
                 }
             }
             Input::Disconnected { connection } => self.acceptor.on_disconnected(connection),
+            Input::BlockEncoded(encoded) => self.client.handle_encoded_block(encoded),
             Input::PowerChanged { is_charging } => {
                 self.is_charging = is_charging;
                 self.reported_space = None;
@@ -244,7 +248,12 @@ impl Device {
         self.report_changed_space(storage);
         let messages = std::iter::from_fn(|| self.acceptor.poll_message()).collect();
         let closed_connections = self.acceptor.take_closed_connections();
-        Ok(Ready(Output { messages, events: self.client.events.drain(..).collect(), closed_connections }))
+        Ok(Ready(Output {
+            messages,
+            events: self.client.events.drain(..).collect(),
+            closed_connections,
+            block_job: self.client.take_block_job(),
+        }))
     }
 
     pub fn next_deadline(&self) -> Option<Instant> {

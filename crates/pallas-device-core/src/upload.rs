@@ -6,8 +6,10 @@ use pallas_wire::backlog::TurnBuilder;
 use pallas_wire::client_message::{ClientRequest, MAX_INQUIRY_COUNT};
 use pallas_wire::envelope::Envelope;
 use pallas_wire::write::{MAX_UNREQUESTED_WRITE_BYTES, Receipt};
+use pallas_wire::write_block::{MAX_BLOCK_RAW_BYTES, MAX_BLOCK_WRITE_COUNT};
 
 use super::outbox::Outbox;
+use crate::block_encoding::{BlockJob, EncodedBlock};
 use crate::storage::{Storage, StorageError};
 
 /// Smaller than a typical credit, so that the server saves one offer while the next is in transit.
@@ -35,6 +37,11 @@ enum TurnState {
 pub(super) struct Upload {
     phase: Phase,
     turn: TurnState,
+    /// Encoded for the requested turn.
+    block: Option<EncodedBlock>,
+    /// The end of the writes that have been read for a block. They count as offered, so that they no longer change.
+    block_end_index: u64,
+    pub block_job: Option<BlockJob>,
     /// The index and size of the first pending write, which is offered without waiting for the inquiry.
     early_offer: Option<(u64, usize)>,
     /// This session's server has reported every write below this index saved.
@@ -54,6 +61,9 @@ impl Upload {
         Self {
             phase: Phase::Ready,
             turn: TurnState::Idle,
+            block: None,
+            block_end_index: 0,
+            block_job: None,
             early_offer: None,
             saved_end_index: outbox.indexes().start,
             inquiry_end_index,
@@ -85,7 +95,7 @@ impl Upload {
 
     /// This session has offered no write at or above the returned index.
     pub fn get_offered_end_index(&self) -> u64 {
-        self.next_index().max(self.early_offer.map_or(0, |(index, _)| index + 1))
+        self.next_index().max(self.early_offer.map_or(0, |(index, _)| index + 1)).max(self.block_end_index)
     }
 
     pub fn is_awaiting_turn(&self) -> bool {
@@ -189,8 +199,10 @@ impl Upload {
         max_bytes: u32,
     ) -> Result<ClientRequest, StorageError> {
         let is_outbox_start = self.next_index() == outbox.indexes().start;
-        let mut builder = TurnBuilder::new(max_bytes);
-        while count_writes(outbox, self.next_index()) > 0 && !builder.is_full() {
+        let (start_index, mut builder) = (self.next_index(), TurnBuilder::new(max_bytes));
+        let encoded = self.block.take().filter(|encoded| encoded.start_index == start_index);
+        self.offered_sizes.extend(std::iter::repeat_n(0, encoded.as_ref().map_or(0, |encoded| encoded.write_count)));
+        while encoded.is_none() && count_writes(outbox, self.next_index()) > 0 && !builder.is_full() {
             builder.push_write(&self.record_offer(outbox.read_envelope(storage, self.next_index())?));
         }
         let remaining_write_count = count_writes(outbox, self.next_index());
@@ -198,7 +210,43 @@ impl Upload {
         // New writes follow a turn without waiting for its receipts.
         self.offered_sizes.iter_mut().for_each(|size| *size = 0);
         self.offered_bytes = 0;
-        Ok(ClientRequest::Turn { envelopes: builder.finish(), is_outbox_start, remaining_write_count })
+        Ok(match encoded {
+            Some(EncodedBlock { block, .. }) => {
+                ClientRequest::BlockTurn { block, is_outbox_start, remaining_write_count }
+            }
+            None => ClientRequest::Turn { envelopes: builder.finish(), is_outbox_start, remaining_write_count },
+        })
+    }
+
+    /// Reads the writes of the requested turn into [`Self::block_job`].
+    pub fn prepare_block(
+        &mut self,
+        storage: &dyn Storage,
+        outbox: &Outbox,
+        max_bytes: u32,
+    ) -> Result<(), StorageError> {
+        if self.turn != TurnState::Requested || self.phase != Phase::Ready || self.is_inquiring() {
+            return Ok(());
+        }
+        let (start_index, mut envelopes, mut raw_bytes) = (self.next_index(), Vec::new(), 0);
+        let max_count = MAX_BLOCK_WRITE_COUNT.min(count_writes(outbox, start_index) as usize);
+        while envelopes.len() < max_count && raw_bytes < MAX_BLOCK_RAW_BYTES {
+            let envelope = outbox.read_envelope(storage, start_index + envelopes.len() as u64)?;
+            raw_bytes += envelope.write.size_bytes();
+            envelopes.push(envelope);
+        }
+        self.block_end_index = self.block_end_index.max(start_index + envelopes.len() as u64);
+        self.block_job = (max_count > 0).then_some(BlockJob { start_index, envelopes, max_bytes });
+        Ok(())
+    }
+
+    /// Keeps `encoded` for the requested turn and returns the request that says so, unless that turn is over.
+    pub fn handle_encoded_block(&mut self, encoded: EncodedBlock) -> Option<ClientRequest> {
+        let is_current = self.turn == TurnState::Requested
+            && encoded.start_index == self.next_index()
+            && encoded.start_index + encoded.write_count as u64 <= self.block_end_index;
+        is_current
+            .then(|| ClientRequest::BlockPrepared { byte_count: self.block.insert(encoded).block.size_bytes() as u32 })
     }
 
     fn record_offer(&mut self, envelope: Envelope) -> Envelope {

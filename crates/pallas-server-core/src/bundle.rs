@@ -2,63 +2,98 @@
 //!
 //! A bundle is encoded ahead of its admission. Its last chunk therefore lists the writes that do not enter the log.
 
-use std::mem::{replace, take};
+use std::sync::Arc;
 
 use bytes::Bytes;
-use pallas_codec::block::{Dictionary, encode_rows, get_raw_size};
+use pallas_codec::block::Dictionary;
 use pallas_codec::compression::{compress, decompress};
-use pallas_codec::entry::{LogEntry, Operation, Outcome, WriteId, WritePosition};
+use pallas_codec::entry::LogEntry;
 use pallas_codec::versioned::{DecodeError, Format};
 use pallas_wire::transport::MAX_MESSAGE_BYTES;
 use pallas_wire::write::AdmittedWrite;
+use pallas_wire::write_block::{DecodedBlock, decode_entries, encode_entries, extract_entries, restore_entries};
 use serde::{Deserialize, Serialize};
 
-/// Its version differs from the first byte of a zstd frame, with which the chunks of a large write begin.
+/// A bundle of one part, and the remainders of any part. The versions differ from the first byte of a zstd frame, with
+/// which the chunks of a large write begin.
 const FORMAT: Format = Format::new("a bundle", 1);
-
-/// Below this raw size, the columnar layout is slow and gains nothing.
-const MIN_COLUMNAR_BYTES: usize = 64 << 10;
+/// A bundle of several parts, from format level 5.
+const MULTIPART_FORMAT: Format = Format::new("a bundle", 2);
 
 #[derive(Serialize, Deserialize)]
-struct StoredBundle {
+struct Part {
     /// One entry for each change. Positions give their order.
     block: Bytes,
-    /// The compressed writes, without the fields that `block` has.
+    /// The compressed writes, without the fields that `block` has. A device's own block lacks its name.
     remainders: Bytes,
 }
 
-/// Encodes `writes`, and checks that the result decodes to them.
-///
-/// `dictionary` must be empty. It remembers the plans of the columns, which halves the time of the next bundle.
-pub fn encode_bundle(writes: &[AdmittedWrite], dictionary: &Dictionary) -> Bytes {
+impl Part {
+    fn new(block: Bytes, remainders: &[AdmittedWrite]) -> Self {
+        Self { block, remainders: compress(&FORMAT.encode(&remainders)).into() }
+    }
+
+    fn encode(writes: &[AdmittedWrite], dictionary: &Dictionary) -> Self {
+        let (remainders, entries) = split_writes(writes, std::mem::take);
+        Self::new(encode_entries(entries, dictionary), &remainders)
+    }
+
+    /// Returns the part of the first of `writes`, if `block` has exactly their entries.
+    fn reuse_block(writes: &[AdmittedWrite], block: &DecodedBlock) -> Option<Self> {
+        let (remainders, entries) = split_writes(writes.get(..block.write_count)?, |_| Arc::default());
+        (entries == block.entries).then(|| Self::new(block.encoded.clone(), &remainders))
+    }
+
+    fn decode(&self) -> Result<Vec<AdmittedWrite>, DecodeError> {
+        let remainders =
+            decompress(&self.remainders, MAX_MESSAGE_BYTES).map_err(|error| FORMAT.report_corruption(error))?;
+        let (mut writes, mut entries) =
+            (FORMAT.decode::<Vec<AdmittedWrite>>(&remainders)?, decode_entries(&self.block)?.into_iter());
+        for AdmittedWrite { write, device, .. } in &mut writes {
+            let author = restore_entries(write, &mut entries)
+                .ok_or_else(|| FORMAT.report_corruption("it has fewer entries than changes"))?;
+            if !author.is_empty() {
+                *device = author;
+            }
+        }
+        Ok(writes)
+    }
+}
+
+/// Returns what remains of `writes`, and their entries. `take_author` gets the name of each write's device.
+fn split_writes(
+    writes: &[AdmittedWrite],
+    take_author: fn(&mut Arc<str>) -> Arc<str>,
+) -> (Vec<AdmittedWrite>, Vec<LogEntry>) {
     let (mut remainders, mut entries) = (writes.to_vec(), Vec::new());
-    for AdmittedWrite { write, device, .. } in
-        remainders.iter_mut().filter(|admitted| !admitted.write.changes.is_empty())
-    {
-        let write_id = replace(&mut write.id, WriteId { producer: Default::default(), sequence: 0 });
-        let (device, time_ms) = (take(device), take(&mut write.time_ms));
-        for change in &mut write.changes {
-            entries.push(LogEntry {
-                position: WritePosition(entries.len() as u64 + 1),
-                write_id,
-                device: device.clone(),
-                time_ms,
-                key: take(&mut change.key),
-                operation: replace(&mut change.operation, Operation::Put),
-                value: take(&mut change.value),
-                outcome: Outcome::Applied,
-            });
+    for admitted in remainders.iter_mut().filter(|admitted| !admitted.write.changes.is_empty()) {
+        extract_entries(&mut admitted.write, take_author(&mut admitted.device), &mut entries);
+    }
+    (remainders, entries)
+}
+
+/// Encodes `writes`, except for the runs that are in one of `blocks` already. `dictionary` must be empty.
+///
+/// Below format level 5, `blocks` must be empty.
+pub fn encode_bundle(writes: &[AdmittedWrite], blocks: &[DecodedBlock], dictionary: &Dictionary) -> Bytes {
+    let (mut parts, mut start, mut index) = (Vec::new(), 0, 0);
+    while index < writes.len() {
+        let mut candidates = blocks.iter().filter(|block| block.first_id == writes[index].write.id);
+        match candidates.find_map(|block| Some((Part::reuse_block(&writes[index..], block)?, block.write_count))) {
+            Some((part, write_count)) => {
+                parts.extend((start < index).then(|| Part::encode(&writes[start..index], dictionary)));
+                parts.push(part);
+                index += write_count;
+                start = index;
+            }
+            None => index += 1,
         }
     }
-    entries.sort_by(|left, right| left.key.cmp(&right.key));
-    let remainders = Bytes::from(compress(&FORMAT.encode(&remainders)));
-    let encode_with =
-        |block: Vec<u8>| FORMAT.encode(&StoredBundle { block: block.into(), remainders: remainders.clone() });
-    (entries.iter().map(get_raw_size).sum::<usize>() >= MIN_COLUMNAR_BYTES)
-        .then(|| encode_with(dictionary.encode_block(&entries)))
-        .filter(|encoded| decode_bundle(&append_omissions(encoded, &[])).is_ok_and(|decoded| decoded == writes))
-        .unwrap_or_else(|| encode_with(encode_rows(&entries)))
-        .into()
+    if parts.is_empty() {
+        return FORMAT.encode(&Part::encode(writes, dictionary)).into();
+    }
+    parts.extend((start < index).then(|| Part::encode(&writes[start..], dictionary)));
+    MULTIPART_FORMAT.encode(&parts).into()
 }
 
 /// Completes the last chunk of a bundle with the ascending indexes of the writes that stay out of the log.
@@ -67,32 +102,26 @@ pub fn append_omissions(last_chunk: &[u8], omitted_indexes: &[usize]) -> Vec<u8>
 }
 
 pub fn is_bundle(chunk_data: &[u8]) -> bool {
-    chunk_data.first() == Some(&FORMAT.version)
+    chunk_data.first().is_some_and(|version| [FORMAT.version, MULTIPART_FORMAT.version].contains(version))
 }
 
 /// Returns the writes that enter the log.
 pub fn decode_bundle(chunk_data: &[u8]) -> Result<Vec<AdmittedWrite>, DecodeError> {
-    let (StoredBundle { block, remainders }, omitted_indexes): (_, Vec<usize>) = FORMAT.decode(chunk_data)?;
-    let remainders = decompress(&remainders, MAX_MESSAGE_BYTES).map_err(|error| FORMAT.report_corruption(error))?;
-    let mut entries = Dictionary::default().decode_block(&block)?;
-    entries.sort_unstable_by_key(|entry| entry.position);
-    let (mut entries, mut writes) = (entries.into_iter(), Vec::new());
-    for (index, mut admitted) in FORMAT.decode::<Vec<AdmittedWrite>>(&remainders)?.into_iter().enumerate() {
-        let AdmittedWrite { write, device, .. } = &mut admitted;
-        for change in &mut write.changes {
-            let entry = entries.next().ok_or_else(|| FORMAT.report_corruption("it has fewer entries than changes"))?;
-            (write.id, write.time_ms, *device) = (entry.write_id, entry.time_ms, entry.device);
-            (change.key, change.operation, change.value) = (entry.key, entry.operation, entry.value);
-        }
-        writes.extend(omitted_indexes.binary_search(&index).is_err().then_some(admitted));
-    }
-    Ok(writes)
+    let (parts, omitted_indexes): (Vec<Part>, Vec<usize>) = if chunk_data.first() == Some(&FORMAT.version) {
+        FORMAT.decode(chunk_data).map(|(part, omitted_indexes)| (vec![part], omitted_indexes))?
+    } else {
+        MULTIPART_FORMAT.decode(chunk_data)?
+    };
+    let writes = parts.iter().map(Part::decode).collect::<Result<Vec<_>, _>>()?.into_iter().flatten().enumerate();
+    Ok(writes.filter(|(index, _)| omitted_indexes.binary_search(index).is_err()).map(|(_, write)| write).collect())
 }
 
 #[cfg(test)]
 mod tests {
-    use pallas_codec::entry::{ProducerId, RecordKey};
+    use pallas_codec::entry::{Operation, Outcome, ProducerId, RecordKey, WriteId, WritePosition};
+    use pallas_wire::envelope::Envelope;
     use pallas_wire::write::{Authorization, Change, Write};
+    use pallas_wire::write_block::WriteBlock;
 
     use super::*;
 
@@ -123,10 +152,30 @@ mod tests {
     fn a_bundle_decodes_to_its_writes_without_the_omitted_ones() {
         for write_count in [10, 1_000] {
             let writes = Vec::from_iter((0..write_count).map(create_write));
-            let chunk_data = append_omissions(&encode_bundle(&writes, &Dictionary::default()), &[3, 4]);
+            let chunk_data = append_omissions(&encode_bundle(&writes, &[], &Dictionary::default()), &[3, 4]);
             assert!(is_bundle(&chunk_data) && !is_bundle(&compress(&chunk_data)));
             assert_eq!(decode_bundle(&chunk_data).unwrap(), [&writes[..3], &writes[5..]].concat());
             assert!(decode_bundle(&chunk_data[..chunk_data.len() - 1]).is_err());
         }
+    }
+
+    #[test]
+    fn a_bundle_reuses_a_block_only_if_it_has_all_its_writes_unchanged() {
+        let mut writes = Vec::from_iter((0..900).map(create_write));
+        let encode_block = |writes: &[AdmittedWrite]| {
+            let envelopes = writes.iter().map(|admitted| Envelope::new(Default::default(), admitted.write.clone()));
+            WriteBlock::encode(envelopes.collect(), u32::MAX).0.decode().unwrap().1
+        };
+        let blocks = [10..300, 300..600, 700..900].map(|range| encode_block(&writes[range]));
+        writes[401].write.changes[0].value = "{}".into();
+        writes.pop();
+
+        let chunk_data = append_omissions(&encode_bundle(&writes, &blocks, &Dictionary::default()), &[11]);
+
+        let is_reused =
+            |block: DecodedBlock| chunk_data.windows(block.encoded.len()).any(|bytes| bytes == block.encoded);
+        assert_eq!(blocks.map(is_reused), [true, false, false]);
+        assert!(is_bundle(&chunk_data) && chunk_data[0] == 2);
+        assert_eq!(decode_bundle(&chunk_data).unwrap(), [&writes[..11], &writes[12..]].concat());
     }
 }

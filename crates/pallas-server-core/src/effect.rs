@@ -5,12 +5,14 @@ use pallas_codec::entry::{WriteId, WritePosition};
 use pallas_codec::hash::Hash;
 use pallas_model::erasure::ErasureIndex;
 use pallas_wire::client_message::{ReadAnswer, ReadRequest};
+use pallas_wire::envelope::Envelope;
 use pallas_wire::genesis::Genesis;
 use pallas_wire::identity::{Access, Peer};
 use pallas_wire::ids::{BatchPosition, ConnectionId, Epoch};
 use pallas_wire::message::{DeviceMessage, ServerMessage};
 use pallas_wire::system_record::Enrolment;
 use pallas_wire::write::{AdmittedWrite, Receipt};
+use pallas_wire::write_block::{DecodedBlock, WriteBlock};
 
 use crate::archive::{ArchiveEffect, ArchiveEvent};
 use crate::local_copy::LocalValue;
@@ -97,6 +99,12 @@ pub enum StoreEffect {
     PrepareBundle {
         number: u64,
         writes: Vec<AdmittedWrite>,
+        blocks: Vec<DecodedBlock>,
+    },
+    /// Decode the block that `connection` has uploaded. It may run in any order.
+    DecodeBlock {
+        connection: ConnectionId,
+        block: WriteBlock,
     },
     /// Run the query of `request`. One across collections omits those that `access` may not read. `is_confirmed` goes
     /// into the answer.
@@ -126,6 +134,11 @@ pub enum StoreEvent {
     BundlePrepared {
         number: u64,
         encoded: Bytes,
+    },
+    /// `decoded` is `None` if the block is corrupt.
+    BlockDecoded {
+        connection: ConnectionId,
+        decoded: Option<(Vec<Envelope>, DecodedBlock)>,
     },
     /// The answer needs a stripe of an attachment that is not restored yet.
     ReadDeferred {

@@ -60,9 +60,15 @@ pub fn run_store_effect<Log: SavedLog>(log: &mut Log, effect: StoreEffect) -> Re
         StoreEffect::Apply { first_position, writes } => {
             StoreEvent::Applied(log.apply_writes(first_position, &writes)?)
         }
-        StoreEffect::PrepareBundle { number, writes } => {
+        StoreEffect::PrepareBundle { number, writes, blocks } => {
             log.prefetch_records(&writes);
-            StoreEvent::BundlePrepared { number, encoded: encode_bundle(&writes, &log.get_bundle_dictionary()) }
+            StoreEvent::BundlePrepared {
+                number,
+                encoded: encode_bundle(&writes, &blocks, &log.get_bundle_dictionary()),
+            }
+        }
+        StoreEffect::DecodeBlock { connection, block } => {
+            StoreEvent::BlockDecoded { connection, decoded: block.decode() }
         }
         StoreEffect::FindReceipts(lookup) => {
             StoreEvent::ReceiptsFound { receipts: log.find_receipts(&lookup.write_ids)?, lookup }

@@ -30,10 +30,10 @@ pub(crate) enum ServerTask {
     Complete(Event),
 }
 
-#[derive(Clone, Copy)]
 pub(crate) enum DeviceTask {
     Timer,
     FinishFsync,
+    EncodeBlock(pallas_device_core::BlockJob),
 }
 
 pub(crate) enum NetworkAction {

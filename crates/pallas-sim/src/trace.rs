@@ -148,6 +148,7 @@ impl Display for Summary<'_, DeviceMessage> {
             DeviceBody::Client(
                 request @ (ClientRequest::Offer { .. }
                 | ClientRequest::Turn { .. }
+                | ClientRequest::BlockTurn { .. }
                 | ClientRequest::LegacyOffer { .. }
                 | ClientRequest::LegacyTurn { .. }),
             ) => {

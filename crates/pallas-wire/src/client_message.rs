@@ -18,6 +18,7 @@ use crate::query::{Query, QueryAnswer};
 use crate::transport::Priority;
 use crate::untagged_producers::UntaggedProducers;
 use crate::write::{Receipt, Write};
+use crate::write_block::WriteBlock;
 
 /// The limit on the ids in one [`ClientRequest::Inquire`].
 pub const MAX_INQUIRY_COUNT: usize = 512;
@@ -95,6 +96,16 @@ pub enum ClientRequest {
         /// Unless it is 0, this acts like [`Self::RequestTurn`].
         remaining_write_count: u32,
     },
+    /// The block of [`ClientReply::PrepareBlock`] is encoded, and has this size. From release 0.5.
+    BlockPrepared {
+        byte_count: u32,
+    },
+    /// A [`Self::Turn`] with the prepared block, whatever the size of the grant. From release 0.5.
+    BlockTurn {
+        block: WriteBlock,
+        is_outbox_start: bool,
+        remaining_write_count: u32,
+    },
 }
 
 impl ClientRequest {
@@ -104,7 +115,7 @@ impl ClientRequest {
                 Priority::Bulk
             }
             Self::LegacyOffer { writes, .. } if writes.iter().any(Write::needs_credit_request) => Priority::Bulk,
-            Self::Turn { .. } | Self::LegacyTurn { .. } => Priority::Granted,
+            Self::Turn { .. } | Self::BlockTurn { .. } | Self::LegacyTurn { .. } => Priority::Granted,
             _ => Priority::Write,
         }
     }
@@ -119,6 +130,7 @@ impl ClientRequest {
         match self {
             Self::Offer { envelopes, .. } => Some(envelopes.clone()),
             Self::Turn { envelopes, .. } => envelopes.decode(),
+            Self::BlockTurn { block, .. } => Some(block.clone().decode()?.0),
             _ => None,
         }
     }
@@ -186,6 +198,11 @@ pub enum ClientReply {
     StoreTagShared([u8; 3]),
     /// A legacy offer with this store tag waits for [`ClientRequest::UntaggedProducers`] (rule W1).
     AskUntaggedProducers([u8; 3]),
+    /// Asks a device that waits for a turn to encode a block of about `max_bytes` for it. If the turn comes first, the
+    /// device sends an ordinary [`ClientRequest::Turn`]. From release 0.5.
+    PrepareBlock {
+        max_bytes: u32,
+    },
 }
 
 /// How often a device on a congested link may start an *exchange*, in which it sends all its waiting requests together.

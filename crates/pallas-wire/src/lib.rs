@@ -30,3 +30,4 @@ pub mod time;
 pub mod transport;
 pub mod untagged_producers;
 pub mod write;
+pub mod write_block;

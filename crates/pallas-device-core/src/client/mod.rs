@@ -54,6 +54,7 @@ use super::session::Session;
 use super::subscriptions::Subscriptions;
 use super::upload::Upload;
 use super::{ClientError, DeviceStatus, Event, Read, ReadId, SubscriptionStatus};
+use crate::block_encoding::{BlockJob, EncodedBlock};
 use crate::storage::{Storage, StorageError};
 
 /// Drivers use it through [`crate::Device`]. It is public for the simulator's model of answers.
@@ -242,6 +243,9 @@ impl Client {
                 return self.record_revocation(storage);
             }
             ClientReply::Credit { .. } => session.upload.handle_grant(),
+            ClientReply::PrepareBlock { max_bytes } => {
+                session.upload.prepare_block(storage, &self.outbox, max_bytes)?
+            }
             ClientReply::TurnGranted { max_bytes } => session.upload.handle_turn_grant(max_bytes),
             ClientReply::SetPace { number, pace } => session.gate.set_pace(number, pace),
             ClientReply::Logged { receipts } => {
@@ -338,6 +342,16 @@ impl Client {
             requests = server.convert_requests(requests, self.outbox.get_branch());
         }
         Ok(requests)
+    }
+
+    pub fn take_block_job(&mut self) -> Option<BlockJob> {
+        self.session.as_mut()?.upload.block_job.take()
+    }
+
+    pub fn handle_encoded_block(&mut self, encoded: EncodedBlock) {
+        if let Some(session) = &mut self.session {
+            session.requests.extend(session.upload.handle_encoded_block(encoded));
+        }
     }
 
     fn get_saved_position(&self) -> WritePosition {

@@ -90,3 +90,40 @@ fn a_slow_device_sends_its_newest_read_first_and_none_that_has_timed_out() {
     assert_eq!(fixture.take_requests(), []);
     assert_eq!(fixture.find_result(read_ids[0]), Some(Err(ClientError::Timeout)));
 }
+
+#[test]
+fn a_turn_carries_a_block_only_if_that_was_encoded_before_its_grant() {
+    for is_late in [false, true] {
+        let mut fixture = Fixture::create_online();
+        let write_ids = Vec::from_iter((0..100).map(|_| {
+            let text = Alphanumeric.sample_string(&mut fixture.rng, 500);
+            fixture.submit_write("a", Put, json!({ "text": text }))
+        }));
+        for request in fixture.take_requests() {
+            let is_turn_request = matches!(request, ClientRequest::RequestTurn { .. });
+            let reply = fixture.server.create_reply(request).unwrap();
+            fixture.deliver_reply(if is_turn_request {
+                ClientReply::PrepareBlock { max_bytes: TURN_BYTES }
+            } else {
+                reply
+            });
+        }
+        let encoded = fixture.client.take_block_job().unwrap().encode_block();
+
+        if !is_late {
+            fixture.client.handle_encoded_block(encoded.clone());
+            let requests = fixture.take_requests();
+            assert!(matches!(requests[..], [ClientRequest::BlockPrepared { .. }, ..]), "{requests:?}");
+        }
+        fixture.deliver_reply(ClientReply::TurnGranted { max_bytes: TURN_BYTES });
+        let turn = fixture.take_requests().pop().unwrap();
+        fixture.client.handle_encoded_block(encoded);
+
+        assert_eq!(matches!(turn, ClientRequest::BlockTurn { .. }), !is_late, "{turn:?}");
+        assert_eq!(fixture.take_requests(), []);
+        let reply = fixture.server.create_reply(turn).unwrap();
+        fixture.deliver_reply(reply);
+        fixture.exchange_messages();
+        assert_eq!(Vec::from_iter(fixture.server.log.iter().map(|entry| entry.write_id)), write_ids);
+    }
+}

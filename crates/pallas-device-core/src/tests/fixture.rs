@@ -87,6 +87,7 @@ impl Server {
             ClientRequest::RequestCredit { bytes } => ClientReply::Credit { bytes },
             ClientRequest::RequestTurn { .. } => ClientReply::TurnGranted { max_bytes: TURN_BYTES },
             ref turn @ (ClientRequest::Turn { remaining_write_count, .. }
+            | ClientRequest::BlockTurn { remaining_write_count, .. }
             | ClientRequest::LegacyTurn { remaining_write_count, .. }) => {
                 self.next_grant =
                     (remaining_write_count > 0).then_some(ClientReply::TurnGranted { max_bytes: TURN_BYTES });

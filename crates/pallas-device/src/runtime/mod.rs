@@ -1,6 +1,7 @@
 //! The thread that drives the state machine. Each pass takes all queued work into one transaction, so that one fsync
 //! covers it, and releases results and messages only after the commit.
 
+mod block_encoder;
 mod engine;
 mod host;
 mod network;
@@ -20,6 +21,7 @@ use pallas_wire::time::Instant;
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot, watch};
 
+use self::block_encoder::BlockEncoder;
 pub use self::engine::{Engine, Responder};
 pub use self::host::HostEvent;
 use self::host::RunState;
@@ -115,6 +117,7 @@ fn report_panic(status_sender: &watch::Sender<Status>, panic: &dyn std::any::Any
 struct Driver<'a> {
     engine: Result<Engine, StorageError>,
     network: Network,
+    block_encoder: BlockEncoder,
     files: Rc<StoreFiles>,
     config: AcceptorConfig,
     identity: Peer,
@@ -159,6 +162,7 @@ impl<'a> Driver<'a> {
         let mut driver = Self {
             engine,
             network: Network::new(app_runtime, &options),
+            block_encoder: BlockEncoder::new(),
             status: Status {
                 site: config.site.name.as_str().into(),
                 device: credential.name().into(),
@@ -204,13 +208,14 @@ impl<'a> Driver<'a> {
             let deadlines =
                 [machine_deadline, has_maintenance.then_some(wait_start), self.retry_time, self.power_deadline];
             let deadline = deadlines.into_iter().flatten().fold(wait_start + MAX_WAIT, Instant::min);
-            let (mut command, mut event) = (None, None);
+            let (mut command, mut event, mut block) = (None, None, None);
             tokio::select! {
                 received = self.commands.recv() => match received {
                     Some(received) => command = Some(received),
                     None => return,
                 },
                 Some(received) = self.network.receive_event() => event = Some(received),
+                Some(received) = self.block_encoder.results.recv() => block = Some(received),
                 () = tokio::time::sleep(deadline - wait_start) => {}
             }
             let result = if self.get_time() - wait_start >= FREEZE_THRESHOLD {
@@ -218,6 +223,7 @@ impl<'a> Driver<'a> {
             } else {
                 event.map_or(Ok(()), |event| self.handle_event(event))
             };
+            let result = result.and(block.map_or(Ok(()), |block| self.handle_input(Input::BlockEncoded(block))));
             let result = result.and(command.map_or(Ok(()), |command| self.handle_command(command)));
             if let Err(error) = result.and_then(|()| self.finish_transaction()) {
                 self.handle_failure(error);
@@ -246,6 +252,9 @@ impl<'a> Driver<'a> {
         self.completions.drain(..).for_each(|complete| complete(Ok(())));
         let (Ok(engine), Some(output)) = (&mut self.engine, output) else { return Ok(()) };
         engine.deliver_events(output.events);
+        if let Some(job) = output.block_job {
+            self.block_encoder.start_job(job);
+        }
         for (connection, message) in output.messages {
             self.network.send_message(connection, &message);
         }

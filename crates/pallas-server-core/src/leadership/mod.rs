@@ -389,6 +389,10 @@ impl Leadership {
             (StoreEvent::BundlePrepared { number, encoded }, Phase::Serving(service)) => {
                 service.on_bundle_prepared(number, encoded);
             }
+            (StoreEvent::BlockDecoded { connection, decoded }, Phase::Serving(service)) => {
+                let find_shared_position = |branch| self.proposer.find_shared_position(branch);
+                service.on_block_decoded(context, &self.roster, connection, decoded, find_shared_position);
+            }
             (StoreEvent::ReadDeferred { connection, read_id }, Phase::Serving(service)) => {
                 service.reads.finish_read(context, &self.roster, connection, read_id, Err(ReadRefusal::Restoring));
             }

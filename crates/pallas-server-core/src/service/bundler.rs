@@ -8,6 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use pallas_wire::time::Instant;
 use pallas_wire::write::Write;
+use pallas_wire::write_block::DecodedBlock;
 
 use super::offer_queue::OfferedWrite;
 use super::producer_table::ProducerTable;
@@ -30,10 +31,13 @@ pub fn measure_bundled_bytes(write: &Write) -> usize {
 #[derive(Debug, Default)]
 struct Bundle {
     writes: Vec<(Source, OfferedWrite)>,
+    /// The blocks in which devices have uploaded some of `writes`, until the encoding starts.
+    blocks: Vec<DecodedBlock>,
     encoded: Option<Bytes>,
     number: u64,
     raw_bytes: usize,
     created_at: Instant,
+    is_full: bool,
     /// Set once its encoding has started.
     is_closed: bool,
 }
@@ -74,7 +78,7 @@ impl Bundler {
     }
 
     pub fn push_write(&mut self, now: Instant, max_raw_bytes: usize, source: Source, offered: OfferedWrite) {
-        let open = self.bundles.pop_back_if(|bundle| !bundle.is_closed && bundle.raw_bytes < max_raw_bytes);
+        let open = self.bundles.pop_back_if(|bundle| !bundle.is_closed && !bundle.is_full);
         let mut bundle = open.unwrap_or_else(|| {
             self.created_count += 1;
             Bundle { number: self.created_count, created_at: now, ..Bundle::default() }
@@ -83,20 +87,31 @@ impl Bundler {
         self.bundled.insert(write.id);
         self.sources.insert(source);
         bundle.raw_bytes += measure_bundled_bytes(write);
+        bundle.is_full = bundle.raw_bytes >= max_raw_bytes;
         bundle.writes.push((source, offered));
         self.bundles.push_back(bundle);
     }
 
+    /// Lets the last bundle reuse `block`, whose writes were pushed last and without a limit. It may be full now.
+    pub fn attach_block(&mut self, max_raw_bytes: usize, block: DecodedBlock) {
+        if let Some(bundle) = self.bundles.back_mut().filter(|bundle| !bundle.is_closed) {
+            bundle.blocks.push(block);
+            bundle.is_full = bundle.raw_bytes >= max_raw_bytes * 3 / 4;
+        }
+    }
+
     /// Returns the effect that encodes the next bundle.
     pub fn close_due_bundle(&mut self, now: Instant, expects_writes: bool) -> Option<StoreEffect> {
-        let bundle_count = self.bundles.len();
         let (index, bundle) = self.bundles.iter_mut().enumerate().find(|(_, bundle)| !bundle.is_closed)?;
-        let is_full = index + 1 < bundle_count;
-        bundle.is_closed = is_full
+        bundle.is_closed = bundle.is_full
             || (!expects_writes && (index == 0 || bundle.raw_bytes >= MIN_QUEUED_BYTES))
             || (index == 0 && now - bundle.created_at >= MAX_FILL_DURATION);
         let writes = bundle.writes.iter().map(|(_, offered)| offered.admitted.clone());
-        bundle.is_closed.then(|| StoreEffect::PrepareBundle { number: bundle.number, writes: writes.collect() })
+        bundle.is_closed.then(|| StoreEffect::PrepareBundle {
+            number: bundle.number,
+            writes: writes.collect(),
+            blocks: std::mem::take(&mut bundle.blocks),
+        })
     }
 
     pub fn on_encoded(&mut self, number: u64, encoded: Bytes) {

@@ -6,6 +6,7 @@
 mod admission;
 mod allowance;
 mod authorization;
+mod block_turns;
 mod bundler;
 mod congestion;
 mod credit;
@@ -29,7 +30,7 @@ mod unsealed_log;
 mod upload_turns;
 mod uploads;
 
-use std::collections::{HashSet, VecDeque};
+use std::collections::{BTreeMap, HashSet, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -57,7 +58,7 @@ use self::reads::Reads;
 use self::salvage::Salvage;
 use self::space_budget::SpaceBudget;
 use self::unsealed_log::{UnsealedLog, measure_record_bytes};
-use self::upload_turns::{Upload, UploadTurns};
+use self::upload_turns::{BlockState, Upload, UploadTurns};
 use crate::context::Context;
 use crate::effect::LookupPurpose;
 use crate::effect::Source;
@@ -96,6 +97,10 @@ pub(crate) struct Service {
     admission: Admission,
     congestion: CongestionControl,
     turns: UploadTurns,
+    /// Whether enough backlogs wait for their devices to encode blocks.
+    uses_blocks: bool,
+    /// The connections whose block is being decoded, and whether it starts their outbox.
+    decoding_blocks: BTreeMap<ConnectionId, bool>,
     startup_end: Instant,
     /// Set from a known backlog of about a full bundle until little of it remains.
     pub is_draining: bool,
@@ -146,6 +151,8 @@ impl Service {
             admission,
             congestion: CongestionControl::new(),
             turns: UploadTurns::new(),
+            uses_blocks: false,
+            decoding_blocks: BTreeMap::new(),
             startup_end: context.now + startup_duration,
             is_draining: false,
             has_drain_space: false,
@@ -203,8 +210,13 @@ impl Service {
             ClientRequest::RequestCredit { bytes } => {
                 self.turns.push_upload(context, connection, Upload::LargeWrite { byte_count: bytes })
             }
-            ClientRequest::RequestTurn { write_count } => {
-                self.turns.push_upload(context, connection, Upload::Backlog { write_count })
+            ClientRequest::RequestTurn { write_count } => self.request_backlog_turn(context, connection, write_count),
+            ClientRequest::BlockPrepared { byte_count } => {
+                self.turns.set_block_state(connection, BlockState::Prepared { byte_count })
+            }
+            ClientRequest::BlockTurn { block, is_outbox_start, remaining_write_count } => {
+                self.finish_backlog_turn(context, connection, block.size_bytes(), remaining_write_count);
+                self.start_block_decoding(context, roster, connection, block, is_outbox_start);
             }
             ClientRequest::Offer { envelopes, is_outbox_start, .. } => {
                 self.handle_offer(
@@ -303,6 +315,7 @@ impl Service {
         self.admission.remove_connection(connection);
         self.congestion.remove_connection(connection);
         self.turns.remove_connection(connection);
+        self.decoding_blocks.remove(&connection);
     }
 
     pub fn on_tick(&mut self, context: &mut Context, roster: &Roster, replicator: &Replicator) {
@@ -324,6 +337,7 @@ impl Service {
         self.update_drain_state(context, replicator);
         self.expedite_seal(context);
         self.turns.cancel_late_turns(context);
+        self.request_blocks(context, roster);
         self.salvage.on_tick(context, roster, &mut self.admission);
     }
 

@@ -8,6 +8,7 @@ use std::time::Duration;
 use pallas_wire::airtime::LONG_SAMPLE_BYTES;
 use pallas_wire::ids::ConnectionId;
 use pallas_wire::status::BacklogStatus;
+use pallas_wire::stripe::HolderId;
 use pallas_wire::time::Instant;
 
 use crate::context::Context;
@@ -36,8 +37,23 @@ const MAX_PREPARATION_DELAY: Duration = Duration::from_secs(1);
 /// What a device waits to upload.
 #[derive(Debug)]
 pub enum Upload {
-    Backlog { write_count: u32 },
+    Backlog { write_count: u32, block: BlockState },
     LargeWrite { byte_count: u32 },
+}
+
+/// How far the block for the next turn of a backlog is.
+#[derive(Clone, Copy, Debug)]
+pub enum BlockState {
+    Unused,
+    /// The device will be asked for one when its turn is nearer.
+    Planned,
+    Encoding {
+        deadline: Instant,
+    },
+    Prepared {
+        byte_count: u32,
+    },
+    Late,
 }
 
 /// A connection can wait for one turn of each kind.
@@ -54,8 +70,17 @@ impl Upload {
         if matches!(self, Self::LargeWrite { .. }) { UploadKind::LargeWrite } else { UploadKind::Backlog }
     }
 
+    /// An upload of a higher rank gets a turn only if the link would otherwise be idle, because it gives up its block.
+    fn get_rank(&self) -> u8 {
+        match self {
+            Self::Backlog { block: BlockState::Planned, .. } => 1,
+            Self::Backlog { block: BlockState::Encoding { .. }, .. } => 2,
+            _ => 0,
+        }
+    }
+
     fn count_known_writes(&self) -> u64 {
-        if let Self::Backlog { write_count } = *self { write_count.into() } else { 1 }
+        if let Self::Backlog { write_count, .. } = *self { write_count.into() } else { 1 }
     }
 }
 
@@ -123,6 +148,21 @@ impl UploadTurns {
         self.order.insert((self.waiting.entry(id).or_insert((finish_time, upload)).0, id));
     }
 
+    /// Returns each waiting backlog with its number of writes, in the order of their turns.
+    pub fn list_backlogs(&self) -> Vec<(ConnectionId, u32, BlockState)> {
+        let find_backlog = |(_, id): &(Duration, UploadId)| match self.waiting[id].1 {
+            Upload::Backlog { write_count, block } => Some((id.0, write_count, block)),
+            Upload::LargeWrite { .. } => None,
+        };
+        self.order.iter().filter_map(find_backlog).collect()
+    }
+
+    pub fn set_block_state(&mut self, connection: ConnectionId, state: BlockState) {
+        if let Some((_, Upload::Backlog { block, .. })) = self.waiting.get_mut(&(connection, UploadKind::Backlog)) {
+            *block = state;
+        }
+    }
+
     pub fn remove_connection(&mut self, connection: ConnectionId) {
         self.waiting.retain(|id, _| id.0 != connection);
         self.order.retain(|(_, id)| id.0 != connection);
@@ -148,21 +188,21 @@ impl UploadTurns {
         {
             return None;
         }
-        let next = self.order.iter().find(|(_, id)| is_ready(id.0, &self.waiting[id].1));
+        let ready = self.order.iter().filter(|(_, id)| is_ready(id.0, &self.waiting[id].1));
+        let get_rank = |(_, id): &&(Duration, UploadId)| self.waiting[id].1.get_rank();
+        let next = ready.clone().find(|entry| get_rank(entry) == 0).or_else(|| ready.min_by_key(get_rank));
         self.was_blocked |= next.is_none();
-        let &(finish_time, id @ (connection, kind)) = next?;
+        let &(finish_time, id @ (connection, _)) = next?;
         let holder = context.find_holder(connection)?;
         let grant = context.link.poll_grant(now, Transfer::new(Flow::Upload, Class::Backlog, holder));
         self.next_deadline = grant.err();
         let (grant, (_, upload)) = (grant.ok()?, self.waiting.remove(&id)?);
         self.order.remove(&(finish_time, id));
 
-        let (costs, max_bytes) = (&context.link.costs, grant.max_bytes);
-        let max_bytes = match kind {
-            // A long burst of a slow station would starve the access point for seconds.
-            UploadKind::Backlog if costs.has_slow_devices() => max_bytes.min(costs.get_message_limit(holder)),
-            UploadKind::Backlog => max_bytes.min(grant.cost.get_byte_count(MAX_BACKLOG_AIRTIME).max(LONG_SAMPLE_BYTES)),
-            UploadKind::LargeWrite => MAX_LARGE_WRITE_TURNS * max_bytes,
+        let max_bytes = match upload {
+            Upload::Backlog { block: BlockState::Prepared { byte_count }, .. } => byte_count.into(),
+            Upload::Backlog { .. } => grant.max_bytes.min(get_max_backlog_bytes(context, holder)),
+            Upload::LargeWrite { .. } => MAX_LARGE_WRITE_TURNS * grant.max_bytes,
         };
         let byte_count = self.estimate_bytes(&upload).min(max_bytes);
         let airtime = grant.cost.get_airtime(byte_count) + TURN_OVERHEAD;
@@ -206,8 +246,20 @@ impl UploadTurns {
 
     fn estimate_bytes(&self, upload: &Upload) -> u64 {
         match *upload {
-            Upload::Backlog { write_count } => u64::from(write_count) * self.bytes_per_write,
+            Upload::Backlog { block: BlockState::Prepared { byte_count }, .. } => byte_count.into(),
+            Upload::Backlog { write_count, .. } => u64::from(write_count) * self.bytes_per_write,
             Upload::LargeWrite { byte_count } => byte_count.into(),
         }
+    }
+}
+
+/// Returns the size of the largest turn of a backlog that `holder` may send.
+pub fn get_max_backlog_bytes(context: &Context, holder: HolderId) -> u64 {
+    let costs = &context.link.costs;
+    // A long burst of a slow station would starve the access point for seconds.
+    if costs.has_slow_devices() {
+        costs.get_message_limit(holder)
+    } else {
+        costs.get_cost(holder).get_byte_count(MAX_BACKLOG_AIRTIME).max(LONG_SAMPLE_BYTES)
     }
 }

@@ -7,11 +7,12 @@ use pallas_wire::client_message::ClientReply;
 use pallas_wire::ids::ConnectionId;
 use pallas_wire::status::BacklogStatus;
 use pallas_wire::write::{Receipt, Write};
+use pallas_wire::write_block::DecodedBlock;
 
 use super::Service;
 use super::admission::{InvalidOffer, Offer};
 use super::bundler::MIN_CHANGE_BYTES;
-use super::upload_turns::{Upload, UploadKind};
+use super::upload_turns::{BlockState, Upload, UploadKind};
 use crate::Effect;
 use crate::context::Context;
 use crate::effect::Source;
@@ -21,6 +22,9 @@ use crate::tail::Replicator;
 /// No turn starts while the writes of this many full bundles wait, or this many encoded bytes.
 const MAX_WAITING_BUNDLES: usize = 6;
 const MAX_WAITING_ENCODED_BYTES: usize = 1 << 20;
+
+/// The same for the blocks that wait to be decoded.
+const MAX_DECODING_BLOCKS: usize = 6;
 
 /// Known backlogs below this fraction of a full bundle go into ordinary batches, which save them sooner.
 const MIN_BUNDLE_DIVISOR: usize = 16;
@@ -79,17 +83,33 @@ impl Service {
         compressed_bytes: usize,
         remaining_write_count: u32,
     ) {
-        self.turns.charge_excess(context, connection, compressed_bytes, self.congestion.get_turn_period());
-        self.turns.finish_turn(context, connection, UploadKind::Backlog);
         self.turns.record_turn_size(offer.as_ref().map_or(0, |offer| offer.envelopes.len()), compressed_bytes);
-        if remaining_write_count > 0 {
-            self.turns.push_upload(context, connection, Upload::Backlog { write_count: remaining_write_count });
-        }
+        self.finish_backlog_turn(context, connection, compressed_bytes, remaining_write_count);
         self.queue_writes(context, connection, offer, true);
-        self.bundle_backlog(context, connection);
+        self.bundle_backlog(context, connection, None);
     }
 
-    fn queue_writes(
+    pub(super) fn finish_backlog_turn(
+        &mut self,
+        context: &mut Context,
+        connection: ConnectionId,
+        byte_count: usize,
+        remaining_write_count: u32,
+    ) {
+        self.turns.charge_excess(context, connection, byte_count, self.congestion.get_turn_period());
+        self.turns.finish_turn(context, connection, UploadKind::Backlog);
+        if remaining_write_count > 0 {
+            self.request_backlog_turn(context, connection, remaining_write_count);
+        }
+    }
+
+    pub(super) fn request_backlog_turn(&mut self, context: &Context, connection: ConnectionId, write_count: u32) {
+        // The next tick decides whether it gets a block. Until then it must not overtake those that wait for theirs.
+        let block = if self.uses_blocks { BlockState::Planned } else { BlockState::Unused };
+        self.turns.push_upload(context, connection, Upload::Backlog { write_count, block });
+    }
+
+    pub(super) fn queue_writes(
         &mut self,
         context: &mut Context,
         connection: ConnectionId,
@@ -104,19 +124,24 @@ impl Service {
         }
     }
 
-    fn bundle_backlog(&mut self, context: &Context, connection: ConnectionId) {
+    /// `block` is the one in which the newest writes of `connection` have arrived.
+    pub(super) fn bundle_backlog(&mut self, context: &Context, connection: ConnectionId, block: Option<DecodedBlock>) {
         let (source, bundle_bytes) = (Source::Device(connection), context.config.archive.bundle_raw_bytes);
         let known_bytes = self.admission.queues.get_byte_count(source)
             + self.admission.bundler.sum_raw_bytes()
             + self.turns.get_status().write_count as usize * MIN_CHANGE_BYTES;
         if self.has_drain_space && known_bytes >= bundle_bytes / MIN_BUNDLE_DIVISOR {
-            self.admission.bundle_writes(context.now, source, bundle_bytes);
+            self.admission.bundle_writes(context.now, source, if block.is_some() { usize::MAX } else { bundle_bytes });
+            if let Some(block) = block {
+                self.admission.bundler.attach_block(bundle_bytes, block);
+            }
         }
     }
 
     /// Starts to encode the bundles that are due, and grants the turns that are.
     pub(super) fn advance_uploads(&mut self, context: &mut Context, roster: &Roster, replicator: &Replicator) {
-        while let Some(effect) = self.admission.bundler.close_due_bundle(context.now, !self.turns.is_empty()) {
+        let expects_writes = !self.turns.is_empty() || !self.decoding_blocks.is_empty();
+        while let Some(effect) = self.admission.bundler.close_due_bundle(context.now, expects_writes) {
             context.emit_effect(Effect::Store { epoch: roster.epoch(), effect });
         }
         self.turns.next_deadline = None;
@@ -128,11 +153,16 @@ impl Service {
         let can_advance = |source| self.admission.waiting.get(&source).is_none_or(|demand| !demand.is_bulk());
         let has_capacity = !self.is_in_startup_period(context.now)
             && self.unsealed.admits_backlogs(context.config.archive.bundle_raw_bytes)
+            && self.decoding_blocks.len() < MAX_DECODING_BLOCKS
             && bundler.sum_encoded_bytes() < MAX_WAITING_ENCODED_BYTES
             && bundler.sum_raw_bytes() + queues.sum_granted_bytes(can_advance)
                 < MAX_WAITING_BUNDLES * context.config.archive.bundle_raw_bytes;
         let is_ready = |connection, upload: &Upload| match upload {
-            Upload::Backlog { .. } => has_capacity && queues.get_granted_bytes(Source::Device(connection)) == 0,
+            Upload::Backlog { .. } => {
+                has_capacity
+                    && !self.decoding_blocks.contains_key(&connection)
+                    && queues.get_granted_bytes(Source::Device(connection)) == 0
+            }
             Upload::LargeWrite { .. } => true,
         };
         let queue_delay = replicator.rounds().estimate_queue_delay(context.now);

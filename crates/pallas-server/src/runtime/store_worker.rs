@@ -58,7 +58,7 @@ impl StoreWorker {
         let pool = match &effect {
             StoreEffect::Answer { request, .. } if matches!(request.query, Query::Get { .. }) => &self.point_read_pool,
             StoreEffect::Answer { .. } => &self.scan_pool,
-            StoreEffect::PrepareBundle { .. } => {
+            StoreEffect::PrepareBundle { .. } | StoreEffect::DecodeBlock { .. } => {
                 let executor = self.executor.clone();
                 return self.bundle_pool.spawn_fifo(move || _ = executor.complete_effect(epoch, effect));
             }

@@ -9,6 +9,7 @@ use pallas_wire::identity::Revocation;
 use pallas_wire::message::DeviceBody;
 use pallas_wire::status::BacklogStatus;
 use pallas_wire::write::Write;
+use pallas_wire::write_block::WriteBlock;
 use rand::SeedableRng;
 use rand::distr::{Alphanumeric, SampleString};
 
@@ -207,4 +208,35 @@ fn a_backlog_waits_for_a_late_seal_but_a_new_write_does_not() {
     assert!(!has_grant(&cluster) && cluster.has_delayed_request());
     cluster.release_requests();
     assert!(cluster.wait_until(has_grant) < cluster.servers[0].machine.context.config.archive.seal_interval / 2);
+}
+
+#[test]
+fn many_waiting_devices_are_asked_for_blocks_which_a_spare_recovers() {
+    let mut cluster = Cluster::start_site(30);
+    cluster.run_for_seconds(2);
+    let backlog = create_backlog(&mut cluster, 0);
+    let count_block_requests = |cluster: &Cluster| {
+        let replies = cluster.devices.iter().flat_map(|device| &device.replies);
+        replies.filter(|reply| matches!(reply, ClientReply::PrepareBlock { .. })).count()
+    };
+    let request = ClientRequest::RequestTurn { write_count: BACKLOG_WRITE_COUNT as u32 };
+    for (devices, expects_blocks) in [(0..3, false), (0..30, true)] {
+        cluster.devices[devices].iter_mut().for_each(|device| device.send_request(request.clone()));
+        cluster.run_for_seconds(1);
+        assert_eq!(count_block_requests(&cluster) > 0, expects_blocks);
+    }
+
+    let (block, _) = WriteBlock::encode(cluster.devices[0].create_envelopes(&backlog), u32::MAX);
+    cluster.devices[0].send_request(ClientRequest::BlockTurn {
+        block,
+        is_outbox_start: false,
+        remaining_write_count: 0,
+    });
+
+    cluster.wait_until(|cluster| cluster.devices[0].receipts.len() == backlog.len());
+    let first_chunk = list_batches(&cluster).into_iter().find_map(|batch| batch.chunk).unwrap();
+    assert_eq!(first_chunk.data[0], 2, "the bundle does not reuse the block");
+    let spare = replace_server(&mut cluster);
+    assert_eq!(cluster.get_log(spare), list_ids(&backlog));
+    assert_eq!(cluster.servers[spare].workspace.log, cluster.servers[0].workspace.log);
 }

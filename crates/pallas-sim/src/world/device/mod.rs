@@ -202,6 +202,10 @@ impl World {
         match task {
             DeviceTask::Timer if !process.clock.take_expired_timer(now) => {}
             DeviceTask::Timer => self.run_transaction(index, |_, _, _| Ok(())).unwrap_or_default(),
+            DeviceTask::EncodeBlock(job) => {
+                let input = Input::BlockEncoded(job.encode_block());
+                self.run_transaction(index, |process, now, storage| process.machine.handle_input(now, storage, input));
+            }
             DeviceTask::FinishFsync if now < node.fsync_failure_end => self.crash_device(index, Some(Duration::ZERO)),
             DeviceTask::FinishFsync => {
                 process.is_syncing = false;
@@ -285,6 +289,12 @@ impl World {
         for event in output.events {
             self.environment.print_trace(format_args!("d{index} tells its app {}", Abbreviated(&event)));
             self.handle_app_event(index, epoch, event);
+        }
+        if let (Some(job), Some(process)) = (output.block_job, &self.devices[index].process) {
+            let action =
+                Action::Device { index, process_id: process.clock.process_id, task: DeviceTask::EncodeBlock(job) };
+            let latency = self.environment.draw_latency(self.environment.settings.max_disk_latency);
+            self.environment.schedule_action(latency, action);
         }
         for connection in output.closed_connections {
             let action = Action::Network(NetworkAction::Close(convert_device_id(connection), Side::Device));
