@@ -19,6 +19,8 @@ thread_local! {
 pub enum Mutation {
     /// I2: a wiped store keeps its identity.
     ConstantStoreId,
+    /// I5: a device takes a revocation list that it lacks for an empty one.
+    IgnoreMissingRevocations,
     /// R1: a device replaces its value with an older one.
     AcceptOlderValue,
     /// R2: q - 1 voters form a quorum.
@@ -98,6 +100,7 @@ pub enum RareState {
     ClaimAbandoned,
     JointValueAdopted,
     SteppedDown,
+    RevocationListRequested,
     StripesPrefetched,
     SubpageKept,
     DigestsPostponed,

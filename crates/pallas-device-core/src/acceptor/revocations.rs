@@ -5,7 +5,8 @@ use std::collections::VecDeque;
 use pallas_codec::hash::Hash;
 use pallas_wire::ids::ConnectionId;
 use pallas_wire::message::revocations::{AbridgedRequest, EvictedList, ListMessage, MAX_DEFERRED_MESSAGES};
-use pallas_wire::message::{DeviceMessage, ServerMessage};
+use pallas_wire::message::{DeviceMessage, ServerBody, ServerMessage};
+use pallas_wire::simulation::{Mutation, RareState};
 use pallas_wire::time::Instant;
 
 use super::Acceptor;
@@ -64,8 +65,13 @@ impl Acceptor {
                 deferred.requested_hash = None;
                 Some(message)
             }
+            Err(_) if Mutation::IgnoreMissingRevocations.is_enabled() => {
+                let AbridgedRequest { epoch, request, .. } = deferred.requests.pop_front()?;
+                Some(ServerMessage::Fenced { epoch, body: ServerBody::Acceptor(request) })
+            }
             Err(hash) => {
                 if deferred.requested_hash.replace(hash) != Some(hash) {
+                    RareState::RevocationListRequested.record();
                     let request = self.revocation_cache.create_request(hash);
                     self.messages.push_back((connection, DeviceMessage::RevocationList(request)));
                 }
