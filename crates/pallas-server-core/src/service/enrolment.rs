@@ -112,3 +112,30 @@ impl Enrolments {
         records.iter().map(create_system_write).collect()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use pallas_wire::identity::Role;
+
+    use super::*;
+
+    #[test]
+    fn a_later_epoch_finds_the_owner_of_an_invitation_in_the_records_of_either_level() {
+        let [owner, rival] = [1, 2].map(|byte| Peer {
+            invitation: Some(PublicKey([9; 32])),
+            ..Peer::new(PublicKey([byte; 32]), "phone", Role::Device)
+        });
+        for (format_level, write_count) in [(FormatLevel::V0_4, 2), (FormatLevel::V0_5, 1)] {
+            let writes = Enrolments::default().claim_invitation(&owner, PublicKey([3; 32]), format_level);
+            assert_eq!(writes.len(), write_count);
+            let changes = writes.iter().map(|admitted| &admitted.write.changes[0]);
+            let logged = Vec::from_iter(changes.filter_map(|change| Enrolment::parse(&change.key.id, &change.value)));
+            assert_eq!(Vec::from_iter(logged.iter().map(|enrolment| enrolment.member_key)), [PublicKey([3; 32])]);
+
+            let mut enrolments = Enrolments::new(&logged);
+
+            assert_eq!([&owner, &rival].map(|peer| enrolments.is_refused(&Default::default(), peer)), [false, true]);
+            assert_eq!(enrolments.claim_invitation(&rival, rival.key, format_level), []);
+        }
+    }
+}

@@ -31,7 +31,7 @@ pub struct OfferedWrite {
     pub is_predecessor_waived: bool,
     /// Whether it arrived in a granted turn, and so needed no credit.
     pub is_granted: bool,
-    /// Whether its store tag identifies its author (rule W1).
+    /// Whether its store tag identifies its author (rule W7).
     pub is_tag_evaluated: bool,
     /// The branch in which its device accepted it. `None` for a device of release 0.4, and for the server.
     pub author_branch: Option<BranchId>,

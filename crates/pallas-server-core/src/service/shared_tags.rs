@@ -1,4 +1,4 @@
-//! Finds the store tags under which two stores write, as copies of a disk image do (rule W1).
+//! Finds the store tags under which two stores write, as copies of a disk image do (rule W7).
 //!
 //! The producers of one store have disjoint ranges of outbox indexes. Those of two copies overlap once both have written.
 

@@ -3,6 +3,7 @@
 mod archive;
 pub(crate) mod erasure;
 mod history;
+mod overwrites;
 pub(crate) mod previous_release;
 mod register;
 mod space;
@@ -10,7 +11,7 @@ mod status;
 mod tail;
 
 use pallas_codec::hash::Hash;
-use pallas_server_core::Effect;
+use pallas_server_core::{Effect, StoreEffect};
 use pallas_wire::acceptor_message::AcceptorRequest;
 use pallas_wire::holder_message::HolderRequest;
 use pallas_wire::ids::{ConnectionId, Member};
@@ -19,6 +20,7 @@ use pallas_wire::message::{DeviceBody, DeviceMessage, ServerBody, ServerMessage}
 use self::archive::ArchiveMonitor;
 pub(crate) use self::archive::Holder;
 pub(crate) use self::history::{History, PendingRead};
+use self::overwrites::OverwriteMonitor;
 use self::register::RegisterMonitor;
 pub(crate) use self::register::has_voter_quorum;
 pub(crate) use self::space::SpaceMonitor;
@@ -33,6 +35,7 @@ const FAULT_BOUND: usize = 2;
 /// Knows what is really committed and stored, and checks the protocol's rules against that.
 #[derive(Default)]
 pub(crate) struct Monitor {
+    pub overwrites: OverwriteMonitor,
     pub register: RegisterMonitor,
     pub tail: TailMonitor,
     pub archive: ArchiveMonitor,
@@ -40,6 +43,11 @@ pub(crate) struct Monitor {
 
 impl Monitor {
     pub fn observe_effect(&mut self, environment: &mut Environment, history: &History, effect: &Effect) {
+        if let Effect::Store { epoch, effect: StoreEffect::Apply { writes, .. } } = effect {
+            writes
+                .iter()
+                .for_each(|admitted| self.overwrites.check_write(environment, history, epoch.branch(), admitted));
+        }
         if let Effect::Send { message: ServerMessage::Fenced { body: ServerBody::Acceptor(request), .. }, .. } = effect
         {
             match request {

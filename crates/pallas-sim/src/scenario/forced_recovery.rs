@@ -14,6 +14,7 @@ use crate::violation::Check;
 use crate::world::Cut;
 
 const FIELD_TEAM_SIZE: usize = 8;
+const OFFLINE_EDIT_DURATION: Duration = Duration::from_secs(30);
 const MAX_BRANCH_DURATION: Duration = Duration::from_secs(60);
 
 impl Scenario<'_> {
@@ -71,7 +72,18 @@ impl Scenario<'_> {
         self.replace_all_servers();
         excluded.iter().for_each(|&index| self.world.start_device(index));
         let duration = self.world.environment.draw_duration(MAX_BRANCH_DURATION);
-        Ok(self.world.run_for(duration)?)
+        self.world.run_for(duration)?;
+        excluded.last().map_or(Ok(()), |&index| self.edit_offline(index))
+    }
+
+    /// Lets a device read records and then replace them offline, so that its envelopes reach the next branch (rule F7).
+    fn edit_offline(&mut self, index: usize) -> StageResult {
+        self.world.read_shared_records(index);
+        self.world.run_for(Duration::from_secs(2))?;
+        let (servers, end_time) = ((0..SERVER_COUNT).collect(), self.world.environment.now + OFFLINE_EDIT_DURATION);
+        self.world.add_cut(Cut { servers, devices: vec![index], reachable_side: None, end_time });
+        self.world.replace_shared_records(index);
+        Ok(())
     }
 
     /// Lets the busiest of the `excluded` devices work in the new branch, before the holders of its writes return.

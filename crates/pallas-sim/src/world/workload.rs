@@ -95,6 +95,20 @@ impl World {
         (app.counter_key, app.unaccepted_creation) = (creation.map(|_| key), creation);
     }
 
+    pub fn read_shared_records(&mut self, index: usize) {
+        for key in iter_shared_keys() {
+            self.start_read(index, Query::Get { key }, Consistency::Confirmed);
+        }
+    }
+
+    pub fn replace_shared_records(&mut self, index: usize) {
+        for key in iter_shared_keys() {
+            let value = format!(r#"{{"units":{}}}"#, self.environment.rng.random::<u16>());
+            self.submit_write(index, vec![Change::new(key, Operation::Put, value)]);
+        }
+        self.release_outputs(index);
+    }
+
     pub fn read_log(&mut self, index: usize) {
         let query = Query::Changes { filter: ChangeFilter::default(), after: WritePosition(0), limit: MAX_PAGE_ITEMS };
         self.start_read(index, query, Consistency::Confirmed);
@@ -111,8 +125,9 @@ impl World {
             })??;
         let WriteId { producer, sequence } = write_id;
         self.environment.print_trace(format_args!("d{index} writes {producer:?}-{sequence} {}", Abbreviated(&changes)));
-        self.history.submit_write(write_id, Some(index), self.devices[index].app.last_accepted_write, changes);
         let key = self.devices[index].member.device_key;
+        self.monitor.overwrites.record_write(index, key, write_id, &changes);
+        self.history.submit_write(write_id, Some(index), self.devices[index].app.last_accepted_write, changes);
         let committed = self.monitor.register.get_branch_value(0);
         let is_revoked = committed.is_some_and(|value| value.membership.revocations.contains(key));
         self.history.forbidden_writes.extend(is_revoked.then_some(write_id));
@@ -152,6 +167,7 @@ impl World {
         let node = &mut self.devices[index];
         if let Event::Saved(receipt) = event {
             self.history.check_receipt(&mut self.environment, epoch, receipt);
+            self.monitor.overwrites.record_receipt(self.history.get_entries(epoch.branch()), receipt);
             let committed = self.monitor.register.get_branch_value(epoch.branch());
             let is_unsealed = committed.is_some_and(|value| value.archive.sealed.write < receipt.position);
             // The device may have released it under a seal of a concurrent branch.
@@ -169,13 +185,25 @@ impl World {
             let read = process.pending_reads.remove(&read_id).expect("each read finishes once");
             node.app.log_read_count += u64::from(matches!(read.query, Query::Changes { .. }) && result.is_ok());
             process.shown_versions.extend(result.iter().map(|output| output.shown_versions.clone()));
+            if let (Query::Get { key }, Ok(output)) = (&read.query, &result) {
+                let log = self.history.get_entries(epoch.branch());
+                self.monitor.overwrites.record_read(node.member.device_key, log, key, output.position);
+            }
             self.history.check_read(&mut self.environment, epoch, &read, result);
         }
     }
 }
 
+fn create_shared_key(number: u32) -> RecordKey {
+    RecordKey { collection: "stock".into(), id: number.to_string() }
+}
+
+fn iter_shared_keys() -> impl Iterator<Item = RecordKey> {
+    (0..SHARED_RECORD_COUNT).map(create_shared_key)
+}
+
 fn generate_shared_key(rng: &mut impl Rng) -> RecordKey {
-    RecordKey { collection: "stock".into(), id: rng.random_range(0..SHARED_RECORD_COUNT).to_string() }
+    create_shared_key(rng.random_range(0..SHARED_RECORD_COUNT))
 }
 
 pub(super) fn generate_shared_change(rng: &mut impl Rng, padding_bytes: usize) -> Change {

@@ -2,8 +2,11 @@
 
 use pallas_codec::entry::*;
 use pallas_wire::client_message::*;
+use pallas_wire::envelope::*;
+use pallas_wire::erasure::BranchPosition;
 use pallas_wire::index::*;
 use pallas_wire::query::*;
+use pallas_wire::untagged_producers::UntaggedProducers;
 use pallas_wire::write::{Change, Receipt, Write};
 
 const WRITE_ID: WriteId = WriteId { producer: ProducerId([1; 12]), sequence: 2 };
@@ -34,6 +37,26 @@ fn create_offer(value: &str) -> ClientRequest {
     });
     let write = Write { id: WRITE_ID, previous_producer_write: Some(WRITE_ID), time_ms: -6, changes: changes.into() };
     ClientRequest::LegacyOffer { writes: vec![write], is_outbox_start: true, has_backlog: false }
+}
+
+pub fn create_envelope_offer() -> ClientRequest {
+    let context = WriteContext {
+        branch: 0x0607,
+        known_marker: Some(BranchPosition { branch: 0x0809, position: POSITION }),
+        seen_attachments: [WritePosition(10)].into(),
+        has_unknown_read_versions: true,
+    };
+    let envelope = Envelope {
+        outbox_id: Some(OutboxId([11; 8])),
+        context,
+        untagged_producers: Some(UntaggedProducers {
+            store_tag: [12; 3],
+            earlier_tags: vec![[13; 3]],
+            is_complete: true,
+        }),
+        write: create_offer("{}").list_writes().remove(0),
+    };
+    ClientRequest::Offer { is_outbox_start: true, has_backlog: false, envelopes: vec![envelope] }
 }
 
 fn list_queries() -> Vec<Query> {

@@ -56,6 +56,12 @@ fn server_messages_keep_their_encoding() {
 }
 
 #[test]
+fn an_offer_of_envelopes_keeps_its_encoding() {
+    let message = DeviceMessage::Fenced { epoch: EPOCH, body: DeviceBody::Client(client::create_envelope_offer()) };
+    assert_encodings(include_str!("offer-0.5.0.hex"), vec![message], DeviceMessage::encode, DeviceMessage::decode);
+}
+
+#[test]
 fn device_messages_keep_their_encoding() {
     let lines = include_str!("device-0.2.0.hex");
     assert_encodings(lines, list_device_messages(), DeviceMessage::encode, DeviceMessage::decode);

@@ -116,6 +116,36 @@ fn servers_of_both_releases_rebuild_each_others_history_from_mixed_devices() {
 
 #[test]
 #[ignore = "needs PALLAS_PREVIOUS"]
+fn a_pending_write_knows_of_an_erasure_whichever_releases_accept_and_deliver_it() {
+    use Release::{Current, Previous};
+    for (server_release, accepting_release, delivering_release) in [
+        (Previous, Previous, Current),
+        (Previous, Current, Current),
+        (Current, Previous, Previous),
+        (Current, Previous, Current),
+    ] {
+        let (mut site, _primary) = MixedSite::start(server_release, accepting_release);
+        site.site.program = server_release.get_program();
+        let [other, .., phone] = &mut site.devices[..] else { unreachable!() };
+        let erase_record = |id: &str| {
+            other.save_write("PUT", &format!("patients/{id}"), &json!({}));
+            site.site.run_command(&format!("erase patients {id} --data-dir primary --fleet-dir fleet --site north"));
+        };
+        erase_record("known");
+        phone.send_request("POST", "/v1/host", &json!({"suspended": true}));
+        let write_ids =
+            ["known", "unknown"].map(|id| phone.enqueue_write("PUT", &format!("patients/{id}"), &json!({})));
+        phone.kill();
+        erase_record("unknown");
+
+        restart_node(phone, delivering_release);
+
+        assert_eq!(write_ids.map(|id| phone.wait_until_saved(&id)["outcome"].take()), ["applied", "erased"]);
+    }
+}
+
+#[test]
+#[ignore = "needs PALLAS_PREVIOUS"]
 fn raising_the_format_level_excludes_the_previous_spare_and_no_device() {
     let (mut site, mut primary) = MixedSite::start(Release::Current, Release::Previous);
     site.devices[..2].iter_mut().for_each(|device| restart_node(device, Release::Current));

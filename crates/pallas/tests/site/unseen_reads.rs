@@ -38,6 +38,30 @@ fn a_head_request_does_not_count_as_a_read() {
 }
 
 #[test]
+fn a_deletion_is_listed_if_it_hides_an_attachment_that_the_app_has_not_read() {
+    let (_site, _primary, devices) = Site::start(7);
+    let [phone, other, ..] = &devices[..] else { unreachable!() };
+    for (id, uploader, read_suffix, expected) in [
+        ("unseen", other, None, "overwrote"),
+        ("listed", other, Some("attachments"), "applied"),
+        ("downloaded", other, Some("attachments/photo"), "applied"),
+        ("own", phone, None, "applied"),
+    ] {
+        let key = format!("patients/{id}");
+        other.save_write("PUT", &key, &json!({}));
+        uploader.save_attachment(&format!("{key}/attachments/photo"), b"{}".to_vec());
+        phone.read_confirmed(&key);
+        if let Some(suffix) = read_suffix {
+            let path = format!("records/{key}/{suffix}?consistency=confirmed");
+            wait_until("the read succeeds", || send_request(phone, "GET", &path, "") == 200);
+        }
+        assert_eq!(phone.save_write("DELETE", &key, &Value::Null)["outcome"], expected, "{id}");
+    }
+    let conflicts = other.retry_get("/v1/conflicts").1;
+    assert_eq!(Vec::from_iter(conflicts["items"].as_array().unwrap().iter().map(|item| &item["id"])), ["unseen"]);
+}
+
+#[test]
 fn a_download_that_fails_does_not_count_as_a_read() {
     let (_site, _primary, devices) = Site::start(7);
     let (key, mut photo) = ("patients/1/attachments/photo", vec![0; 2 * ATTACHMENT_CHUNK_BYTES]);

@@ -98,11 +98,11 @@ impl Admission {
             let is_tag_evaluated = id.producer.has_store_tag() && authorization.rules >= Rules::V0_4;
             let mut admitted =
                 AdmittedWrite { write, device: peer.name.clone(), authorization, context: Some(context) };
-            if let Some(shared_position) =
-                get_shared_position(branch).filter(|_| !Mutation::NoVersionLowering.is_enabled())
-            {
+            if let Some(shared_position) = get_shared_position(branch) {
                 RareState::ForeignEnvelopeOffered.record();
-                admitted.lower_versions(shared_position);
+                if !Mutation::NoVersionLowering.is_enabled() {
+                    admitted.lower_versions(shared_position);
+                }
             }
             admitted.restrict_to_level(self.format_level);
             let mut offered = OfferedWrite::new(admitted, is_outbox_start && index == 0);
