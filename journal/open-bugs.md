@@ -20,7 +20,6 @@ these by reading or saw them once, and none has a test.
 - A fork's later enrolment may take an invitation from its earlier owner.
 - After an update by a standby of a later epoch, `--verify` misses the loss of the earlier value with the unsealed writes.
 - A pending write of 0.2.0 can restore an erased record if its device applied the marker during an interrupted upload, and was upgraded before the upload ended.
-- A renamed device owns none of its unread writes from before 0.4.
 - A cached row of 0.3.0 gives a false conflict if its own edit is older than the last 10,000 receipts. If the app has read its deletion on 0.3.0, its photo stays available offline.
 - If fragments have taken the reserve for seals, a subscription that has outgrown a small disk stalls the others.
 - An old disk without room for the manifest blocks a rebuild, and a standby deletes no older copy.
@@ -39,7 +38,6 @@ No fix was tried for these known issues:
 
 | Case | Reason |
 |---|---|
-| `deletion_hides_unseen_photo` | A deletion names only the version of its record, so the server cannot tell which attachments its author has seen |
 | `outbox_repeats_imported_history` | Admission reads no history, so it cannot recognise the imported copy of a write |
 | `a_rejected_creation_that_returns_out_of_order_hides_no_attachment` | The server, the caches and the exports would all need a new kind of deletion |
 | `check_misses_standby_fault` | No message carries a standby's fault to the server |

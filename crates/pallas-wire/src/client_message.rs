@@ -194,9 +194,9 @@ pub enum ClientReply {
     SharedPosition(BranchPosition),
     /// A salvage may still log sealed writes of another branch.
     SalvagePending,
-    /// Two stores write under this store tag. Only a device of 0.4 has one (rule W1).
+    /// Two stores write under this store tag (rule W7).
     StoreTagShared([u8; 3]),
-    /// A legacy offer with this store tag waits for [`ClientRequest::UntaggedProducers`] (rule W1).
+    /// A legacy offer with this store tag waits for [`ClientRequest::UntaggedProducers`] (rule W7).
     AskUntaggedProducers([u8; 3]),
     /// Asks a device that waits for a turn to encode a block of about `max_bytes` for it. If the turn comes first, the
     /// device sends an ordinary [`ClientRequest::Turn`]. From release 0.5.

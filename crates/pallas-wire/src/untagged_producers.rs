@@ -1,4 +1,4 @@
-//! The list by which an upgraded store claims its writes without a store tag (rule W1).
+//! The list by which an upgraded store claims its writes without a store tag (rule W7).
 
 use pallas_codec::entry::RecordKey;
 use serde::{Deserialize, Serialize};

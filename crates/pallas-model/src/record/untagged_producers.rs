@@ -1,4 +1,4 @@
-//! Which writes without a store tag belong to an upgraded store (rule W1).
+//! Which writes without a store tag belong to an upgraded store (rule W7).
 
 use pallas_codec::entry::WritePosition;
 use serde::{Deserialize, Serialize};

@@ -17,7 +17,7 @@ pub struct Authorization {
     pub rules: Rules,
     /// The outcome of a write that has no effect, whatever the state of its records.
     pub rejection: Option<Outcome>,
-    /// Whether another store has the same tag. The author is then only the write's producer (rule W1).
+    /// Whether another store has the same tag. The author is then only the write's producer (rule W7).
     pub is_tag_shared: bool,
     /// The changes of a salvaged write that had the outcome `overwrote` in its branch. They keep it if the write takes
     /// effect.
