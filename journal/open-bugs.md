@@ -13,8 +13,7 @@ these by reading or saw them once, and none has a test.
 - A subscription still stops if reads bring over 4% of the cap while the outbox is full, or a new record on a full disk.
 - An upload of 0.3.0 of a multiple of 256 KiB can be published again, and the retry of any other is refused.
 - A snapshot of a running process is not detected as a copy.
-- A salvaged marker that retains a record is completed only at the end of its source. A blind `put` over the later record is erased, also if its author saw that record in the history.
-- A record that changes during every plan can fail all its corrections.
+- A blind `put` over the later record of a retained one is erased, also if its author saw that record in the history.
 - Two orders [share a branch](bug-two-orders-share-a-branch.md) in 1 of 16 million cases.
 - A device from a rehearsal fences the real site. The clinic's open forms keep their versions through a forced recovery.
 - A fork's later enrolment may take an invitation from its earlier owner.
@@ -27,23 +26,19 @@ these by reading or saw them once, and none has a test.
 - After an erasure by a server before 0.4, an offline deletion of an attachment that was never saved can remove that of a later record with the same id.
 - `revoke NAME` misses a former invitation under another name if the device was invited again before 0.4, or has a credential from `credential issue`.
 - A history that a release before 0.4 imported in three or more chunks can make a replaced attachment look old.
-- The marker of a lost stripe spares the uninformed `put` of a record with a second erasure.
 - If a site is too full for the origins of a restored tail, and its server dies after the first seal, that tail keeps its wrong outcomes.
 - With `--defer-attachments`, a rebuild frees an older copy before the new one is complete. `has_safe_margin` trusts holders with silent damage.
 - After an order has given up attachments, `export` does not warn that they lack their bytes.
-- In two runs of one random history, an import and a salvage dropped three of an attachment's four listed overwrites.
 - A drill passes on a deposed server with nothing sealed. A former primary's export may include discarded batches.
 
 No fix was tried for these known issues:
 
 | Case | Reason |
 |---|---|
-| `outbox_repeats_imported_history` | Admission reads no history, so it cannot recognise the imported copy of a write |
-| `a_rejected_creation_that_returns_out_of_order_hides_no_attachment` | The server, the caches and the exports would all need a new kind of deletion |
 | `check_misses_standby_fault` | No message carries a standby's fault to the server |
 | `a_spare_that_lacks_the_root_names_its_holders` | The voters would need a new record with those names |
 | `a_full_site_serves_a_read_of_a_record_whose_write_waits_for_space` | An answer does not say whether it includes a write in the gap, so an overlay could apply an increment twice |
 
 Time slots settle six of the seven known seeds with hidden stations, but are [not in the product](uplink-slots.md).
 
-Gaps in the checks: the salvage comparison skips the records that an unapplied batch links to a contested one, so a batch that is wrongly left unapplied exempts itself, and the simulator's rule F5 lets a correction drop an edit that a marker covers. Only a simulated test bounds the bytes that an old disk downloads; the real one bounds those that it writes. Also, the simulator treats keyless markers as equivalent.
+Gaps in the checks: only a simulated test bounds the bytes that an old disk downloads; the real one bounds those that it writes. Also, the simulator treats keyless markers as equivalent.

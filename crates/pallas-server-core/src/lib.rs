@@ -7,6 +7,7 @@
 //!    and commits the voters and ensembles that [`membership`] selects.
 //! 3. A higher epoch or a failed disk ends the leadership (rule S8).
 
+pub mod annotation;
 pub mod archive;
 mod bundle;
 mod config;
@@ -20,6 +21,7 @@ pub mod local_state;
 pub mod membership;
 pub mod merge_policy;
 mod queue_delay;
+pub mod salvage;
 mod saved_log;
 mod server;
 mod service;

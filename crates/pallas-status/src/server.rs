@@ -268,6 +268,7 @@ fn describe_branch(branch: &BranchStatus) -> Option<Finding> {
         .map(|(count, noun)| format_count(count, noun));
     let finding = Finding::new(if branch.is_fork { Headline::Forked } else { Headline::HistoryMissing })
         .with_details([format!("Recovered: {writes}, with {conflicts} to review.")])
+        .with_details((branch.conflict_count > 0).then_some("`pallas restore adopt` shows those that need no review."))
         .with_details((!branch.needed_devices.is_empty()).then_some("These devices hold the rest:"));
     Some(finding.with_devices(&branch.needed_devices))
 }

@@ -26,8 +26,12 @@ impl Erasure {
     pub fn is_known(&self, end: BranchPosition, shared_position: WritePosition, time_ms: i64) -> bool {
         let is_included =
             |marker: &BranchPosition| is_same_branch(marker.branch, end.branch) && marker.position <= end.position;
-        if self.position.0 == 0 {
-            return self.origins.iter().all(|origin| !is_same_branch(origin.branch, end.branch) || is_included(origin));
+        let is_missed = |marker: &BranchPosition| is_same_branch(marker.branch, end.branch) && !is_included(marker);
+        // Another branch may have erased the record more than once.
+        if self.equivalents.iter().any(is_missed) {
+            return false;
+        } else if self.position.0 == 0 {
+            return !self.origins.iter().any(is_missed);
         }
         self.position <= end.position.min(shared_position)
             || self.origins.iter().any(is_included)

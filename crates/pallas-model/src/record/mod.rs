@@ -17,7 +17,7 @@ mod tests;
 pub use document::{OperationConflict, apply_operation, apply_operations, are_records_equal};
 pub use evaluation::{EvaluatedWrites, Evaluator, MAX_RESULT_BYTES, append_writes};
 pub use log_reader::LogReader;
-pub use replay::{KeyState, RecordReplay, RecordState};
+pub use replay::{KeyState, RETRACTION_AUTHOR, RecordReplay, RecordState};
 pub use validation::{
     InvalidChange, MAX_COLLECTION_BYTES, MAX_ID_BYTES, MAX_NESTING_DEPTH, parse_index_definition, validate_change,
     validate_collection, validate_key,

@@ -133,6 +133,10 @@ impl Authorship {
         self.names.last_position
     }
 
+    pub fn get_last_device(&self) -> &str {
+        &self.names.last_device
+    }
+
     pub fn has_unseen_write(&self, reader: Reader<'_>) -> bool {
         let Reader { device, producer, is_tag_shared, rules, read_version, .. } = reader;
         let other_device_position = self.names.get_other_device_position(device);

@@ -7,6 +7,10 @@ use serde::{Deserialize, Serialize};
 use super::document::{Diff, Document, OperationConflict, edit_document};
 use super::provenance::{Authorship, Provenance};
 
+/// The author of a deletion that returns a record to the state before its first write, so that it hides no attachment
+/// (rule F8).
+pub const RETRACTION_AUTHOR: &str = "server (retraction)";
+
 /// An existing record.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct RecordState {
@@ -35,9 +39,11 @@ impl KeyState {
         self.provenance.writes.get_last_position()
     }
 
-    /// Returns `None` for a record that exists, or was never written.
+    /// Returns `None` for a record that exists, was never written, or is [retracted](RETRACTION_AUTHOR).
     pub fn get_deletion_position(&self) -> Option<WritePosition> {
-        Some(self.provenance.writes.get_last_position()).filter(|position| self.value.is_none() && position.0 > 0)
+        let writes = &self.provenance.writes;
+        let is_deleted = self.value.is_none() && writes.get_last_device() != RETRACTION_AUTHOR;
+        Some(writes.get_last_position()).filter(|position| is_deleted && position.0 > 0)
     }
 
     /// Returns the position of the last effective `put` or `delete`, or 0.

@@ -11,9 +11,9 @@ use pallas_wire::stripe::{FragmentId, Stripe, StripeContent};
 use pallas_wire::write::AdmittedWrite;
 
 use super::manifest::HolderDigests;
-use super::replay::{Replay, SalvagedWrite};
 use super::status::{DrillReport, ReadinessReport};
 use crate::erasure::{ErasedValues, ErasureSurvey};
+use crate::salvage::{Replay, SalvagedWrite};
 
 /// Identifies a job within one process, across epochs. It is also the placement number of the job's fragments.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]

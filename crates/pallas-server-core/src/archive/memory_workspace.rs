@@ -14,9 +14,9 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::effect::{LocalInventory, SegmentListing, WorkError, WorkOutput};
-use super::replay::QueryFailure;
 use super::worker::{WorkResult, WorkspaceIo};
 use crate::erasure::{ErasedValues, ErasureSurvey, survey_erasures};
+use crate::salvage::QueryFailure;
 
 const MAX_BLOCK_BYTES: usize = 1 << 30;
 const MIN_COMPRESSED_VALUE_BYTES: usize = 16 << 10;

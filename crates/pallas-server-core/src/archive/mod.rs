@@ -23,7 +23,6 @@ mod progress;
 mod pull;
 mod quarantine;
 mod readiness;
-mod replay;
 mod restore;
 mod salvage;
 mod space;
@@ -53,11 +52,6 @@ pub use self::manifest::{HolderDigests, Manifest, Page, Segment};
 pub use self::prefetch::Prefetcher;
 pub(crate) use self::progress::ProgressMeter;
 pub(crate) use self::readiness::list_quorum_needs;
-pub(crate) use self::replay::UNMATCHED_VERSION;
-pub use self::replay::{
-    QueryFailure, Replay, SalvagedWrite, UnconditionalEdit, create_annotation_write, derive_write_id,
-    generate_write_id, is_generated_by_salvage, read_writes,
-};
 use self::restore::{Restore, RestorePurpose};
 pub use self::salvage::Salvager;
 pub(crate) use self::space::{Balances, MAX_DEVICE_BYTES, SpaceLedger, SpaceUse};

@@ -13,8 +13,8 @@ use pallas_wire::stripe::{FragmentId, Stripe, StripeContent, verify_stripe};
 use super::coding::{StripeCoder, decrypt_metadata, encrypt_metadata};
 use super::effect::{LocalInventory, SegmentListing, Work, WorkError, WorkOutput};
 use super::manifest::HolderDigests;
-use super::replay::{QueryFailure, read_writes};
 use crate::erasure::{ErasedValues, ErasureSurvey};
+use crate::salvage::{QueryFailure, read_writes};
 
 pub type WorkResult<T = WorkOutput> = Result<T, WorkError>;
 

@@ -43,6 +43,7 @@ pub struct ErasureSummary {
 
 pub struct ErasurePlan {
     reason: ErasureReason,
+    planned_position: WritePosition,
     keys: Vec<RecordKey>,
     /// The versions that some of the keys must still have.
     preconditions: BTreeMap<RecordKey, WritePosition>,
@@ -60,8 +61,9 @@ impl ErasurePlan {
     pub fn create_writes(mut self, rng: &mut impl Rng, author: &str, time_ms: i64) -> Vec<AdmittedWrite> {
         self.keys.sort_by_key(|key| (is_reserved_collection(&key.collection), !is_progress_key(key)));
         let create_write = |keys| {
-            let mut changes =
-                ErasureMarker::create_changes(format!("{:032x}", rng.random::<u128>()), self.reason, keys);
+            let marker =
+                ErasureMarker { planned_position: Some(self.planned_position), ..ErasureMarker::new(self.reason) };
+            let mut changes = marker.into_changes(format!("{:032x}", rng.random::<u128>()), keys);
             changes.iter_mut().for_each(|change| change.if_version = self.preconditions.get(&change.key).copied());
             create_server_write(rng, author, time_ms, changes)
         };
@@ -207,6 +209,7 @@ impl<'a, S: QuerySource + ?Sized> ErasurePlanner<'a, S> {
     ) -> Result<ErasurePlan, S::Error> {
         let mut plan = ErasurePlan {
             reason,
+            planned_position: self.log.get_last_position(),
             keys: Vec::new(),
             preconditions: BTreeMap::new(),
             summary: ErasureSummary::default(),

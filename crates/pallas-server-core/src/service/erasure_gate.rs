@@ -14,7 +14,7 @@ use pallas_wire::simulation::{Mutation, RareState};
 use pallas_wire::write::{AdmittedWrite, Authorization, Change, Receipt, Rules, Write};
 
 use super::Service;
-use crate::archive::is_generated_by_salvage;
+use crate::annotation::is_generated_by_salvage;
 use crate::effect::Source;
 
 /// The position of a marker between its admission and its receipt. No author knows of it yet.

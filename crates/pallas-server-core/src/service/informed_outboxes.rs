@@ -10,7 +10,7 @@ use pallas_wire::ids::ConnectionId;
 use pallas_wire::write::{AdmittedWrite, Write};
 
 use super::producer_table::ProducerTable;
-use crate::archive::create_annotation_write;
+use crate::annotation::create_annotation_write;
 
 #[derive(Debug, Default)]
 pub struct InformedOutboxes {
@@ -29,9 +29,8 @@ impl InformedOutboxes {
         &mut self,
         connection: ConnectionId,
         shared: BranchPosition,
-        mut ranges: Vec<InformedWrites>,
+        ranges: Vec<InformedWrites>,
     ) -> Option<AdmittedWrite> {
-        ranges.retain(|range| range.marker.position > shared.position);
         let list = self.record_ranges(ranges);
         self.pending_replies.push((connection, shared, list.as_ref().map(|list| list.write.id)));
         list

@@ -12,7 +12,6 @@ mod congestion;
 mod credit;
 mod enrolment;
 mod erasure_gate;
-mod failed_edits;
 mod growth;
 mod informed_outboxes;
 mod legacy_devices;
@@ -56,6 +55,7 @@ use self::erasure_gate::Knowledge;
 pub use self::offer_queue::OfferedWrite;
 use self::reads::Reads;
 use self::salvage::Salvage;
+pub(crate) use self::salvage::list_forks;
 use self::space_budget::SpaceBudget;
 use self::unsealed_log::{UnsealedLog, measure_record_bytes};
 use self::upload_turns::{BlockState, Upload, UploadTurns};
@@ -231,13 +231,19 @@ impl Service {
                     .map(|decoded| Offer::new(decoded, is_outbox_start, branch, find_shared_position));
                 self.handle_turn(context, connection, offer, envelopes.0.len(), remaining_write_count);
             }
-            ClientRequest::LegacyOffer { writes, is_outbox_start, .. } => {
+            ClientRequest::LegacyOffer { writes, is_outbox_start, has_backlog } => {
                 self.handle_offer(context, connection, legacy_devices::convert_offer(writes, is_outbox_start, branch));
+                if !has_backlog {
+                    self.admission.returning_outboxes.finish_legacy_backlog(connection);
+                }
             }
             ClientRequest::LegacyTurn { writes, is_outbox_start, remaining_write_count } => {
                 let offer =
                     writes.decode().map(|decoded| legacy_devices::convert_offer(decoded, is_outbox_start, branch));
                 self.handle_turn(context, connection, offer, writes.0.len(), remaining_write_count);
+                if remaining_write_count == 0 {
+                    self.admission.returning_outboxes.finish_legacy_backlog(connection);
+                }
             }
             ClientRequest::Read(request) => {
                 self.reads.push_read(context, roster, replicator.rounds().last_started() + 1, connection, request);
@@ -300,6 +306,7 @@ impl Service {
         shared: BranchPosition,
         informed_writes: Vec<InformedWrites>,
     ) {
+        self.admission.returning_outboxes.start_legacy_backlog(connection, shared.branch);
         let list = self.admission.informed_outboxes.record_request(connection, shared, informed_writes);
         self.push_erasure_writes(Vec::from_iter(list));
     }
@@ -537,7 +544,6 @@ impl Service {
                 self.get_erased_position(),
             );
         }
-        self.admission.annotate_failed_edits(&receipts);
         for (connection, receipts) in self.admission.route_receipts(receipts) {
             self.send_receipts(context, roster, connection, receipts);
         }

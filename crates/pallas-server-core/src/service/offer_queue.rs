@@ -35,6 +35,8 @@ pub struct OfferedWrite {
     pub is_tag_evaluated: bool,
     /// The branch in which its device accepted it. `None` for a device of release 0.4, and for the server.
     pub author_branch: Option<BranchId>,
+    /// Whether its device accepted it in another branch.
+    pub is_returning: bool,
     /// `None` if the device has no record of the markers that it knew of.
     pub knowledge: Option<Knowledge>,
     /// The writes of the server that must precede it in the log.
@@ -54,6 +56,7 @@ impl OfferedWrite {
             is_granted: false,
             is_tag_evaluated: false,
             author_branch: None,
+            is_returning: false,
             knowledge: None,
             prerequisites: Vec::new(),
             chunk_data,

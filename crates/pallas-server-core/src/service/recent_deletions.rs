@@ -4,9 +4,7 @@
 use std::collections::BTreeMap;
 
 use pallas_codec::entry::{Operation, RecordKey, WriteId};
-use pallas_wire::write::Write;
-
-use crate::archive::UNMATCHED_VERSION;
+use pallas_wire::write::{UNMATCHED_VERSION, Write};
 
 /// The last deletion of each record that the current plan may have missed.
 #[derive(Debug, Default)]

@@ -9,7 +9,7 @@ use pallas_codec::signing::PublicKey;
 use pallas_wire::system_record::{Enrolment, SystemRecord};
 use pallas_wire::write::{AdmittedWrite, Write};
 
-use crate::archive::generate_write_id;
+use crate::annotation::generate_write_id;
 use crate::erasure::SERVER_AUTHOR;
 
 pub fn create_system_write(record: &SystemRecord) -> AdmittedWrite {

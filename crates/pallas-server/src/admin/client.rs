@@ -50,6 +50,16 @@ impl AdminClient {
         self.send_request(&AdminRequest::BeginErasure { order: Box::new(order), is_dry_run })
     }
 
+    /// Returns once the records that salvage has left in another state have that of their branch (rule F8).
+    pub fn adopt_branches(&mut self, options: super::AdoptionOptions) -> Result<super::AdoptionReport> {
+        self.send_request(&AdminRequest::AdoptBranches(options))
+    }
+
+    /// Returns the number of branches that it has closed (rule F9).
+    pub fn close_branches(&mut self) -> Result<usize> {
+        self.send_request(&AdminRequest::CloseBranches)
+    }
+
     /// Returns once the sealed history holds no erased value, or its rewrite has to wait for absent devices. The
     /// number is that of the states from before a forced recovery which the server has to keep.
     pub fn complete_erasures(&mut self) -> Result<(super::ErasureProgress, usize)> {

@@ -5,18 +5,18 @@ use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant, SystemTime};
 
+use pallas_server_core::ServerState;
 use pallas_server_core::erasure::{AgeContext, ErasurePlan, ErasureSummary, SERVER_AUTHOR};
-use pallas_server_core::{Server, ServerState};
 use pallas_wire::collection::is_reserved_collection;
 use pallas_wire::erasure::{ErasureOrder, ErasureTarget};
 use pallas_wire::ids::Epoch;
 
 use super::error::{AdminError, Result};
+use super::serving::ServingServer;
 use crate::copy::CopyWriter;
-use crate::handle::ServerHandle;
 use crate::store::RecordStore;
 
-const RECEIPT_POLL_INTERVAL: Duration = Duration::from_millis(20);
+const CONFIRMATION_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// Lets a device whose link has failed for a few seconds connect again.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(10);
 const EPOCH_POLL_INTERVAL: Duration = Duration::from_secs(2);
@@ -28,21 +28,19 @@ const URGENT_SWEEP_INTERVAL: Duration = Duration::from_secs(60);
 pub(super) struct Eraser {
     store: Arc<RecordStore>,
     copy: CopyWriter,
-    server: ServerHandle,
-    runtime: tokio::runtime::Handle,
+    server: ServingServer,
 }
 
 impl Eraser {
-    /// Must be called within the server's runtime.
-    pub fn new(store: Arc<RecordStore>, copy: CopyWriter, server: ServerHandle) -> Self {
-        Self { store, copy, server, runtime: tokio::runtime::Handle::current() }
+    pub fn new(store: Arc<RecordStore>, copy: CopyWriter, server: ServingServer) -> Self {
+        Self { store, copy, server }
     }
 
     /// Returns once the markers are saved, so that no read returns the values, and the connected devices know of them.
     /// The names are those of the devices that have not confirmed this within [`CONFIRMATION_TIMEOUT`].
     pub fn begin_erasure(&self, order: ErasureOrder, is_dry_run: bool) -> Result<(ErasureSummary, Vec<String>)> {
-        let (epoch, signed_order, access) = (self.get_serving_epoch()?, order.clone(), order.get_access());
-        if !self.call_server(move |server| server.is_erasure_authorized(&signed_order))? {
+        let (epoch, signed_order, access) = (self.server.get_serving_epoch()?, order.clone(), order.get_access());
+        if !self.server.call(move |server| server.is_erasure_authorized(&signed_order))? {
             return Err(AdminError::UnauthorizedErasure);
         }
         match &order.target {
@@ -56,7 +54,7 @@ impl Eraser {
         }
         let mut plan = self.store.plan_erasure(&order.target, &access, self.get_age_context()?)?;
         if let ErasureTarget::Record(key) = &order.target
-            && self.call_server(|server| server.has_other_branches())?
+            && self.server.call(|server| server.has_other_branches())?
         {
             plan.include_record(key);
         }
@@ -65,7 +63,7 @@ impl Eraser {
         if !is_dry_run {
             self.log_plan(epoch, plan, author)?;
         }
-        self.require_epoch(epoch)?;
+        self.server.require_epoch(epoch)?;
         let affects_writes = !is_dry_run && matches!(order.target, ErasureTarget::Record(_));
         Ok((summary, if affects_writes { self.wait_for_confirmations()? } else { Vec::new() }))
     }
@@ -76,26 +74,26 @@ impl Eraser {
         let mut unconfirmed = BTreeMap::new();
         loop {
             // A device stays listed if its connection closes, because it may not have noticed that.
-            unconfirmed.extend(self.call_server(move |server| server.poll_erasure_confirmations(position))?);
+            unconfirmed.extend(self.server.call(move |server| server.poll_erasure_confirmations(position))?);
             unconfirmed.retain(|_, is_confirmed| !*is_confirmed);
             if unconfirmed.is_empty() || start_time.elapsed() >= CONFIRMATION_TIMEOUT {
                 return Ok(unconfirmed.keys().map(ToString::to_string).collect());
             }
-            thread::sleep(RECEIPT_POLL_INTERVAL);
+            thread::sleep(CONFIRMATION_POLL_INTERVAL);
         }
     }
 
     /// Frees abandoned uploads and salvaged states, until the server stops.
     pub fn run_sweeps(&self) {
         let (mut known_epoch, mut swept_at, mut is_urgent) = (None, Instant::now(), false);
-        while let Ok(status) = self.runtime.block_on(self.server.get_status()) {
+        while let Ok(status) = self.server.runtime.block_on(self.server.handle.get_status()) {
             let is_short = status.archive.space.is_some_and(|space| space.shortage.is_some());
             let is_serving = status.state == ServerState::Serving;
             if is_serving && known_epoch.replace(status.epoch) != Some(status.epoch) {
                 (swept_at, is_urgent) = (Instant::now(), true);
             } else if is_serving
                 && swept_at.elapsed() >= if is_urgent || is_short { URGENT_SWEEP_INTERVAL } else { SWEEP_INTERVAL }
-                && (is_short || self.call_server(|server| server.may_start_sweep()).unwrap_or(false))
+                && (is_short || self.server.call(|server| server.may_start_sweep()).unwrap_or(false))
             {
                 let result = self.erase_abandoned_uploads();
                 if let Err(error) = &result {
@@ -119,7 +117,8 @@ impl Eraser {
         // The batches of a seed directory belong to no state of the data directory.
         if !self.copy.has_unrecorded_seed.load(std::sync::atomic::Ordering::Relaxed)
             && self
-                .call_server(|server| server.get_state() == ServerState::Serving && !server.archive().is_salvaging())?
+                .server
+                .call(|server| server.get_state() == ServerState::Serving && !server.archive().is_salvaging())?
         {
             self.copy.delete_other_branch_batches()?;
         }
@@ -128,7 +127,7 @@ impl Eraser {
             match state.unsealed_writes {
                 Some(write_ids) if self.store.find_receipts(&write_ids)?.len() == write_ids.len() => {
                     self.copy.mark_state_salvaged(state.summary);
-                    self.runtime.block_on(self.server.call(|server, now| server.request_commit(now)))?;
+                    self.server.call_at(|server, now| server.request_commit(now))?;
                 }
                 _ => kept_count += 1,
             }
@@ -138,7 +137,7 @@ impl Eraser {
 
     fn erase_abandoned_uploads(&self) -> Result<()> {
         self.log_plan(
-            self.get_serving_epoch()?,
+            self.server.get_serving_epoch()?,
             self.store.plan_abandoned_uploads(self.get_age_context()?)?,
             SERVER_AUTHOR,
         )
@@ -147,36 +146,16 @@ impl Eraser {
     /// Returns once the writes of `plan` are saved.
     fn log_plan(&self, epoch: Epoch, plan: ErasurePlan, author: &str) -> Result<()> {
         let (summary, writes) = (plan.summary, plan.create_writes(&mut rand::rng(), author, get_time_ms()));
-        let write_ids = Vec::from_iter(writes.iter().map(|admitted| admitted.write.id));
-        if write_ids.is_empty() {
+        if writes.is_empty() {
             return Ok(());
         }
-        self.call_server(move |server| server.log_erasure(epoch, writes))?;
-        while self.store.find_receipts(&write_ids)?.len() < write_ids.len() {
-            self.require_epoch(epoch)?;
-            thread::sleep(RECEIPT_POLL_INTERVAL);
-        }
+        self.server.log_writes(&self.store, epoch, writes)?;
         tracing::info!(author, ?summary, "logged an erasure");
         Ok(())
     }
 
     fn get_age_context(&self) -> Result<AgeContext> {
-        self.call_server(|server| server.get_age_context(get_time_ms()))
-    }
-
-    fn require_epoch(&self, epoch: Epoch) -> Result<()> {
-        if self.get_serving_epoch()? == epoch { Ok(()) } else { Err(AdminError::EpochChanged) }
-    }
-
-    fn get_serving_epoch(&self) -> Result<Epoch> {
-        match self.call_server(|server| (server.get_state(), server.get_restored_epoch()))? {
-            (ServerState::Serving, Some(epoch)) => Ok(epoch),
-            (state, _) => Err(AdminError::NotServing(state)),
-        }
-    }
-
-    fn call_server<T: Send + 'static>(&self, function: impl FnOnce(&mut Server) -> T + Send + 'static) -> Result<T> {
-        Ok(self.runtime.block_on(self.server.call(|server, _| function(server)))?)
+        self.server.call(|server| server.get_age_context(get_time_ms()))
     }
 }
 

@@ -52,6 +52,15 @@ pub enum AdminError {
     Storage(String),
     #[error("the administrator's role may not write collection {0:?}, so it may not erase its records")]
     ErasureOutsideRole(String),
+    #[error("another adoption is running; repeat the command when it has finished")]
+    AdoptionInProgress,
+    #[error("a salvage is in progress; repeat the command when `pallas check` no longer reports it")]
+    SalvageInProgress,
+    #[error(
+        "a history cannot be imported while the writes from before a forced recovery can still be salvaged, because both \
+         could apply them; bring back the devices that still exist, run `pallas restore close`, and repeat the import"
+    )]
+    OpenBranch,
 }
 
 fn format_state(state: ServerState) -> String {

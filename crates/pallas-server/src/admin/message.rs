@@ -43,6 +43,8 @@ pub(super) enum AdminRequest {
     ReadValues(Vec<RecordKey>),
     TakeCopySnapshot { damaged_stripes: BTreeSet<Hash> },
     CheckLoggedValues(Vec<Change>),
+    AdoptBranches(super::AdoptionOptions),
+    CloseBranches,
 }
 
 /// Writes the length of the encoded `message` as 4 little-endian bytes, then the encoding.

@@ -1,5 +1,6 @@
 //! The admin socket: a Unix socket in the owner-only data directory, through which commands reach a running server.
 
+mod branches;
 mod client;
 mod connection;
 mod erasure;
@@ -13,6 +14,7 @@ mod reads;
 pub mod record_history;
 mod revocation;
 mod service;
+mod serving;
 mod socket;
 
 pub use crate::store::SegmentLayout;
@@ -20,5 +22,6 @@ pub use client::AdminClient;
 pub use error::AdminError;
 pub use pallas_server_core::archive::{AdminError as ArchiveError, ErasureProgress};
 pub use pallas_server_core::erasure::ErasureSummary;
+pub use pallas_server_core::salvage::{AdoptionOptions, AdoptionReport};
 pub use reads::ExportSource;
 pub(crate) use service::AdminService;

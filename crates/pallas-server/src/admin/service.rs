@@ -10,6 +10,7 @@ use pallas_server_core::merge_policy::MergePolicy;
 use pallas_wire::status::archive::{Advice, ReadinessReport, Verdict};
 use serde::Serialize;
 
+use super::branches::Branches;
 use super::connection::ClientConnection;
 use super::erasure::Eraser;
 use super::error::Result;
@@ -21,6 +22,7 @@ use super::message::{AdminRequest, read_message, write_message};
 use super::reads::StoreReader;
 use super::record_history::{compare_changes, is_value_logged, list_fingerprints, read_values, summarize_records};
 use super::revocation;
+use super::serving::ServingServer;
 use super::socket::bind_socket;
 use crate::archive::ArchiveExecutor;
 use crate::copy::CopyWriter;
@@ -32,6 +34,7 @@ use crate::store::{HistoryScan, RecordStore};
 pub(crate) struct AdminService {
     importer: Importer,
     eraser: Eraser,
+    branches: Branches,
     archive: ArchiveExecutor,
     copy: CopyWriter,
     backup: BackupSource,
@@ -51,7 +54,8 @@ impl AdminService {
         Self {
             backup: BackupSource::new(copy.clone(), store.clone(), server.clone()),
             reader: StoreReader::new(store.clone(), copy.clone(), server.clone()),
-            eraser: Eraser::new(store.clone(), copy.clone(), server.clone()),
+            eraser: Eraser::new(store.clone(), copy.clone(), ServingServer::new(server.clone())),
+            branches: Branches { store: store.clone(), server: ServingServer::new(server.clone()) },
             importer: Importer::new(store, archive.clone(), merge_policy),
             archive,
             copy,
@@ -106,7 +110,8 @@ impl AdminService {
                     send_response(stream, self.runtime.block_on(raise_format_level(&self.server)))
                 }
                 AdminRequest::StageWrites(writes) => {
-                    send_response(stream, self.importer.stage_writes(&mut bulk_load, writes))
+                    let result = self.branches.check_import(&writes).inspect_err(|_| bulk_load = None);
+                    send_response(stream, result.and_then(|()| self.importer.stage_writes(&mut bulk_load, writes)))
                 }
                 AdminRequest::CommitStagedWrites(layout) => {
                     let result = self.importer.commit_staged_writes(bulk_load.take(), layout);
@@ -154,6 +159,8 @@ impl AdminService {
                     let progress = self.archive.complete_erasures();
                     send_response(stream, self.eraser.delete_salvaged_states().and_then(|count| Ok((progress?, count))))
                 }
+                AdminRequest::AdoptBranches(options) => send_response(stream, self.branches.adopt_branches(options)),
+                AdminRequest::CloseBranches => send_response(stream, self.branches.close_branches()),
                 AdminRequest::RunDrill => send_response(stream, self.archive.run_drill().map_err(Into::into)),
                 AdminRequest::GetStatus => {
                     send_response(stream, self.runtime.block_on(self.server.get_status()).map_err(Into::into))

@@ -8,8 +8,9 @@ use bytes::Bytes;
 use pallas_codec::entry::WritePosition;
 use pallas_codec::hash::Hash;
 use pallas_server_core::archive::worker::{WorkResult, WorkspaceIo};
-use pallas_server_core::archive::{LocalInventory, QueryFailure, SegmentListing, WorkError, WorkOutput};
+use pallas_server_core::archive::{LocalInventory, SegmentListing, WorkError, WorkOutput};
 use pallas_server_core::erasure::{ErasedValues, ErasureSurvey};
+use pallas_server_core::salvage::QueryFailure;
 use pallas_wire::query::{Query, QueryResult};
 use pallas_wire::stripe::{FragmentId, StripeContent};
 

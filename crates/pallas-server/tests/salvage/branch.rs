@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use pallas_codec::entry::{Operation, ProducerId, RecordKey, WriteId, WritePosition};
-use pallas_server_core::archive::SalvagedWrite;
 use pallas_server_core::erasure::{AgeContext, SERVER_AUTHOR};
+use pallas_server_core::salvage::SalvagedWrite;
 use pallas_wire::attachment::{Attachment, AttachmentKey};
 use pallas_wire::collection::{CHUNK_COLLECTION, RESOLVED_CONFLICT_COLLECTION};
 use pallas_wire::erasure::ErasureTarget;
@@ -37,8 +37,6 @@ pub struct Branch {
     pub log: Log,
     pub fork_position: WritePosition,
     pub shared_writes: Vec<AdmittedWrite>,
-    /// The same, as the stripes have them.
-    pub sealed_shared_writes: Vec<SalvagedWrite>,
     /// Oldest first. The last has every write.
     pub states: Vec<State>,
     /// Each value has a text `<NUMBER>` of its own. This has the id of its record.
@@ -63,8 +61,7 @@ pub fn generate_branch(seed: u64) -> Branch {
     let mut generator = Generator { rng, log, unsealed_writes, sequences, read_versions, record_ids, has_erasures };
     (0..generator.rng.random_range(1..30)).for_each(|_| generator.run_step());
     let shared_writes = generator.unsealed_writes.drain(..).map(|(admitted, _)| admitted).collect();
-    let (fork_position, sealed_shared_writes) =
-        (generator.log.get_position(), generator.log.read_sealed_writes(WritePosition(0)));
+    let fork_position = generator.log.get_position();
     let (mut states, mut sealed_writes) = (Vec::new(), Vec::new());
     for remaining_count in (0..generator.rng.random_range(5..50)).rev() {
         generator.run_step();
@@ -80,7 +77,7 @@ pub fn generate_branch(seed: u64) -> Branch {
         }
     }
     let Generator { log, record_ids, .. } = generator;
-    Branch { log, fork_position, shared_writes, sealed_shared_writes, states, record_ids }
+    Branch { log, fork_position, shared_writes, states, record_ids }
 }
 
 impl Generator {

@@ -1,15 +1,15 @@
 //! A record store, with the reads and the maintenance that both branches need.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Mutex;
 
 use bytes::Bytes;
 use pallas_codec::cipher::DataKey;
-use pallas_codec::entry::{LogEntry, RecordKey, WritePosition};
+use pallas_codec::entry::{LogEntry, RecordKey, WriteId, WritePosition};
 use pallas_codec::hash::Hash;
 use pallas_codec::keyring::Keyring;
 use pallas_server::store::{RecordStore, SegmentListing};
-use pallas_server_core::archive::{SalvagedWrite, read_writes};
+use pallas_server_core::salvage::{SalvagedWrite, read_writes};
 use pallas_wire::query::{ChangeFilter, Conflict, MAX_PAGE_ITEMS, Query, QueryResult, Record};
 use pallas_wire::write::AdmittedWrite;
 use rand::{Rng, SeedableRng};
@@ -19,6 +19,8 @@ use tempfile::TempDir;
 pub struct Log {
     pub store: RecordStore,
     pub max_block_bytes: u64,
+    /// The writes that their outboxes have supplied.
+    pub offered_ids: HashSet<WriteId>,
     listings: Vec<SegmentListing>,
     stripes: Mutex<HashMap<Hash, Bytes>>,
     rng: ChaCha8Rng,
@@ -37,8 +39,16 @@ impl Log {
     pub fn new(seed: u64) -> Self {
         let directory = TempDir::new().unwrap();
         let store = RecordStore::open(&directory, &Keyring::new(DataKey([7; 32]))).unwrap();
-        let (listings, stripes) = Default::default();
-        Self { store, max_block_bytes: u64::MAX, listings, stripes, rng: ChaCha8Rng::seed_from_u64(seed), directory }
+        let (offered_ids, listings, stripes) = Default::default();
+        Self {
+            store,
+            max_block_bytes: u64::MAX,
+            offered_ids,
+            listings,
+            stripes,
+            rng: ChaCha8Rng::seed_from_u64(seed),
+            directory,
+        }
     }
 
     pub fn run_query(&self, query: Query) -> QueryResult {

@@ -1,17 +1,52 @@
-//! Salvages random branches in a random order, and compares the result with what each branch showed (rule F8).
+//! Salvages random branches, and compares the result with what each branch showed (rules F5, F8 and E7).
 //!
-//! `PALLAS_SALVAGE_SEEDS=FIRST..END` selects other seeds.
+//! `PALLAS_SALVAGE_SEEDS=FIRST..END` selects other seeds, `PALLAS_SALVAGE_THREADS` the number of threads, and
+//! `PALLAS_SALVAGE_VARIANTS` how many of the 8 variants each seed runs; 2 are one in each order.
+//! With `--nocapture`, the test prints how many runs needed an adoption. Point `TMPDIR` to a file system in memory.
 
 mod branch;
 mod comparison;
 mod log;
 mod recovered_site;
 
+use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Mutex;
 
-use self::branch::generate_branch;
-use self::comparison::{assert_site_matches_branch, describe_log};
-use self::recovered_site::RecoveredSite;
+use itertools::iproduct;
+use pallas_server_core::salvage::{AdoptionOptions, AdoptionReport};
+
+use self::branch::{Branch, generate_branch};
+use self::comparison::{Comparison, describe_log};
+use self::recovered_site::{RecoveredSite, Variant};
+
+/// Each of these has found a bug in an earlier design. They reach their cases only while the generator is unchanged.
+const EARLIER_FAILED_SEEDS: [u64; 24] = [
+    115,
+    152,
+    248,
+    281,
+    1016,
+    1044,
+    1397,
+    914000119,
+    914000135,
+    914000748,
+    914000997,
+    917000694,
+    919000150,
+    919000224,
+    919000335,
+    919000731,
+    922000380,
+    922000581,
+    923000409,
+    485403416687,
+    485403416700,
+    485403416835,
+    485403417356,
+    485403417413,
+];
 
 fn select_seeds() -> Range<u64> {
     let Ok(text) = std::env::var("PALLAS_SALVAGE_SEEDS") else { return 0..40 };
@@ -20,113 +55,101 @@ fn select_seeds() -> Range<u64> {
 }
 
 #[test]
-fn a_record_that_only_one_branch_wrote_ends_as_that_branch_showed_it() {
+fn random_branches_are_salvaged_in_any_order() {
     assert_eq!(list_failed_seeds(select_seeds()), [0; 0], "failed seeds");
 }
 
 #[test]
-fn the_tail_that_follows_a_lost_stripe_regains_its_outcomes() {
-    assert_eq!(run_seeds(select_seeds(), true), [0; 0], "failed seeds");
+fn the_seeds_that_earlier_designs_failed_pass() {
+    assert_eq!(list_failed_seeds(EARLIER_FAILED_SEEDS.into_iter()), [0; 0], "failed seeds");
 }
 
-#[test]
-fn a_restored_batch_ends_with_its_effect_although_one_of_its_records_is_erased_later() {
-    assert_eq!(run_seeds([115, 152, 281], true), [0; 0]);
+/// Returns the number of records that needed an adoption.
+fn run_variant(seed: u64, branch: &Branch, variant: Variant) -> usize {
+    let mut site = RecoveredSite::new(seed, branch, variant);
+    site.salvage_all_sources();
+    let comparison = Comparison::new(&site.log, branch);
+    comparison.assert_writes_logged_once();
+    comparison.assert_own_values(false);
+    comparison.assert_equal_erasures(true);
+    let linked_ids = comparison.list_linked_ids(comparison.list_written_ids());
+    let differing_count = comparison.count_differing_records(&linked_ids);
+    if variant.is_together {
+        comparison.assert_equal_values(&linked_ids);
+        if !site.has_lost_stripes && !variant.has_own_writes {
+            comparison.assert_equal_conflicts(&linked_ids);
+        }
+    }
+
+    let position = site.log.get_position();
+    let dry_report = site.adopt_branch(AdoptionOptions { is_dry_run: true, includes_edited: false });
+    assert_eq!(site.log.get_position(), position, "a dry run has logged a write");
+    if dry_report != AdoptionReport::default() {
+        assert_eq!(site.adopt_branch(AdoptionOptions::default()), dry_report);
+    }
+    assert!(dry_report.adopted_count >= differing_count);
+    let comparison = Comparison::new(&site.log, branch);
+    comparison.assert_equal_values(&comparison.list_linked_ids(comparison.list_own_ids()));
+    comparison.assert_own_values(false);
+
+    let options = AdoptionOptions { is_dry_run: false, includes_edited: true };
+    if dry_report.edited_count > 0 {
+        site.adopt_branch(options);
+    }
+    let comparison = Comparison::new(&site.log, branch);
+    comparison.assert_equal_values(&comparison.list_own_ids());
+    comparison.assert_own_values(true);
+    comparison.assert_equal_erasures(false);
+
+    // Every start of a server reads the batches again.
+    let position = site.log.get_position();
+    site.salvage_batches_again();
+    let report = site.adopt_branch(AdoptionOptions { is_dry_run: true, ..options });
+    assert_eq!(
+        (site.log.get_position(), report.adopted_count),
+        (position, 0),
+        "not finished:\n{}",
+        describe_log(&site.log)
+    );
+    differing_count
 }
 
-#[test]
-#[should_panic(expected = "known issue")]
-fn a_restored_batch_loses_its_conflict_although_the_tail_erases_one_of_its_records() {
-    assert_eq!(run_seeds([248], true), [0; 0], "known issue");
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn the_open_conflicts_are_those_of_the_branch_after_a_lost_stripe() {
-    assert_eq!(run_seeds([1016, 1044, 1397], true), [0; 0], "known issue");
-}
-
-#[test]
-fn no_conflict_shows_an_erased_value_whose_deletion_was_lost() {
-    assert_eq!(list_failed_seeds([914000119]), [0; 0]);
-}
-
-#[test]
-fn no_rejected_deletion_shows_an_erased_value_whose_deletion_was_lost() {
-    assert_eq!(list_failed_seeds([914000997]), [0; 0]);
-}
-
-#[test]
-fn a_record_has_no_conflicts_that_its_branch_lacks() {
-    assert_eq!(list_failed_seeds([914000135]), [0; 0]);
-}
-
-#[test]
-fn a_repeated_salvage_logs_no_further_marker() {
-    assert_eq!(list_failed_seeds([914000748]), [0; 0]);
-}
-
-#[test]
-fn a_repeated_salvage_logs_no_change_that_a_retained_marker_has_removed() {
-    assert_eq!(list_failed_seeds([917000694]), [0; 0]);
-}
-
-#[test]
-fn a_later_put_that_its_outbox_has_logged_as_erased_is_restored() {
-    assert_eq!(list_failed_seeds([919000335]), [0; 0]);
-}
-
-#[test]
-fn an_overwrite_that_has_edited_an_erased_value_stays_listed() {
-    assert_eq!(list_failed_seeds([919000224]), [0; 0]);
-}
-
-#[test]
-fn a_conflict_that_its_branch_has_resolved_is_resolved_beside_a_rival() {
-    assert_eq!(list_failed_seeds([919000150]), [0; 0]);
-}
-
-#[test]
-fn a_repeated_salvage_logs_no_further_resolution() {
-    assert_eq!(list_failed_seeds([919000731]), [0; 0]);
-}
-
-#[test]
-fn a_batch_that_resolves_an_erased_conflict_keeps_its_effect() {
-    assert_eq!(list_failed_seeds([922000380, 922000581]), [0; 0]);
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn an_unsealed_overwrite_of_a_record_with_a_shared_erasure_is_listed() {
-    assert_eq!(list_failed_seeds([923000409]), [0; 0], "known issue");
-}
-
-fn list_failed_seeds(seeds: impl IntoIterator<Item = u64>) -> Vec<u64> {
-    run_seeds(seeds, false)
-}
-
-/// Returns the seeds that fail.
-fn run_seeds(seeds: impl IntoIterator<Item = u64>, has_restored_tail: bool) -> Vec<u64> {
-    let fails = |&seed: &u64| {
-        let run_seed = |has_own_writes| {
-            let branch = generate_branch(seed);
-            let mut site = RecoveredSite::new(seed, &branch, has_own_writes, has_restored_tail);
-            site.salvage_all_sources();
-            assert_site_matches_branch(&site, &branch);
-            // Every start of a server reads the batches again.
-            let position = site.log.get_position();
-            site.salvage_batches_again();
-            assert_eq!(
-                site.log.get_position(),
-                position,
-                "a repeated salvage has logged a write:\n{}",
-                describe_log(&site.log)
-            );
-        };
-        std::panic::catch_unwind(|| [true, false].map(run_seed))
-            .inspect_err(|_| println!("seed {seed} has failed"))
-            .is_err()
+fn list_failed_seeds(seeds: impl Iterator<Item = u64> + Send) -> Vec<u64> {
+    let read_count = |name, default| std::env::var(name).map_or(default, |text| text.parse().unwrap());
+    let (thread_count, variant_count) =
+        (read_count("PALLAS_SALVAGE_THREADS", 2), read_count("PALLAS_SALVAGE_VARIANTS", 8));
+    // For each variant: the runs, those that needed an adoption, and their records.
+    let (seeds, failed_seeds, counts) =
+        (Mutex::new(seeds), Mutex::new(Vec::new()), Mutex::new(BTreeMap::<_, [usize; 3]>::new()));
+    let run_seed = |seed: u64| {
+        let branch = generate_branch(seed);
+        let variants = iproduct!([false, true], [false, true], [true, false]).cycle().skip(seed as usize / 2 % 4 * 2);
+        for (has_restored_tail, has_own_writes, is_together) in variants.take(variant_count) {
+            let variant = Variant { is_together, has_restored_tail, has_own_writes };
+            let Ok(record_count) =
+                std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| run_variant(seed, &branch, variant)))
+            else {
+                println!("seed {seed} has failed with {variant:?}");
+                return failed_seeds.lock().unwrap().push(seed);
+            };
+            let added_counts = [1, usize::from(record_count > 0), record_count];
+            counts
+                .lock()
+                .unwrap()
+                .entry(variant)
+                .or_default()
+                .iter_mut()
+                .zip(added_counts)
+                .for_each(|(sum, count)| *sum += count);
+        }
     };
-    seeds.into_iter().filter(fails).collect()
+    std::thread::scope(|scope| {
+        for _ in 0..thread_count {
+            scope.spawn(|| std::iter::from_fn(|| seeds.lock().unwrap().next()).for_each(run_seed));
+        }
+    });
+    for (variant, [run_count, adoption_count, record_count]) in counts.into_inner().unwrap() {
+        println!("{variant:?}: {adoption_count} of {run_count} runs needed an adoption, for {record_count} records");
+    }
+    failed_seeds.into_inner().unwrap()
 }

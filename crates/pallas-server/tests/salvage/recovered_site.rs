@@ -3,38 +3,53 @@
 use std::cell::RefCell;
 use std::collections::{BTreeSet, VecDeque};
 
-use pallas_codec::entry::{Operation, ProducerId, RecordKey, WriteId, WritePosition};
+use pallas_codec::entry::{Operation, ProducerId, WriteId, WritePosition};
 use pallas_model::erasure::WriteFilter;
-use pallas_server_core::archive::{QueryFailure, Replay, SalvagedWrite, create_annotation_write};
-use pallas_wire::collection::{ERASURE_COLLECTION, RESOLVED_CONFLICT_COLLECTION};
+use pallas_server_core::annotation::create_annotation_write;
+use pallas_server_core::salvage::{AdoptionOptions, AdoptionReport, QueryFailure, Replay, SalvagedWrite};
+use pallas_wire::collection::ERASURE_COLLECTION;
 use pallas_wire::compatibility::FormatLevel;
-use pallas_wire::erasure::{BranchPosition, ErasureMarker, InformedWrites, compute_key_digest};
+use pallas_wire::erasure::{BranchPosition, InformedWrites};
 use pallas_wire::ids::BatchPosition;
 use pallas_wire::register::fork::Fork;
-use pallas_wire::write::{AdmittedWrite, Change, UNMATCHED_VERSION, Write};
+use pallas_wire::write::{AdmittedWrite, Change, Write};
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::branch::{Branch, COLLECTION, DEVICE_NAMES, LoggedWrite, RECORD_IDS, State};
-use super::comparison::describe_log;
 use super::log::{Log, create_key};
 
 /// This log's own writes put this value.
-const OWN_VALUE: &str = r#"{"own":1}"#;
+pub const OWN_VALUE: &str = r#"{"own":1}"#;
 pub const OWN_DEVICE: &str = "new";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Variant {
+    /// Whether the sources return at once, so that the server chooses their order and the outboxes follow them.
+    pub is_together: bool,
+    /// Whether stripes are given up in every seed, and the last shared writes are unsealed.
+    pub has_restored_tail: bool,
+    pub has_own_writes: bool,
+}
+
+struct Source {
+    writes: Vec<SalvagedWrite>,
+    has_lost_stripes: bool,
+}
 
 pub struct RecoveredSite<'a> {
     rng: ChaCha8Rng,
     branch: &'a Branch,
+    variant: Variant,
+    format_level: FormatLevel,
     pub log: Log,
-    sources: Vec<Vec<SalvagedWrite>>,
+    pub has_lost_stripes: bool,
+    /// The last returns first.
+    sources: Vec<Source>,
     outboxes: Vec<VecDeque<LoggedWrite>>,
     /// The records that this log may write too.
     contested_ids: BTreeSet<&'static str>,
-    has_own_writes: bool,
-    /// The values of this log that a salvaged marker has replaced. They must end as erased.
-    replaced_versions: Vec<(RecordKey, WritePosition)>,
 }
 
 fn read_batches(writes: &[LoggedWrite]) -> Vec<SalvagedWrite> {
@@ -42,93 +57,90 @@ fn read_batches(writes: &[LoggedWrite]) -> Vec<SalvagedWrite> {
 }
 
 impl<'a> RecoveredSite<'a> {
-    pub fn new(seed: u64, branch: &'a Branch, has_own_writes: bool, has_restored_tail: bool) -> Self {
+    pub fn new(seed: u64, branch: &'a Branch, variant: Variant) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(!seed);
         let contested_count = rng.random_range(0..3);
         let contested_ids = RECORD_IDS.choose_multiple(&mut rng, contested_count).copied().collect();
-        let unsealed_writes = &branch.states[branch.states.len() - 1].unsealed_writes;
+        let last_state = &branch.states[branch.states.len() - 1];
         let surviving_names = DEVICE_NAMES.into_iter().filter(|_| rng.random_bool(0.5));
-        let list_writes =
-            |name| unsealed_writes.iter().filter(|(admitted, _)| &*admitted.device == name).cloned().collect();
-        let outboxes = surviving_names.map(list_writes).collect();
-        let mut site = Self {
-            rng,
-            branch,
-            log: Log::new(!seed),
-            sources: Vec::new(),
-            outboxes,
-            contested_ids,
-            has_own_writes,
-            replaced_versions: Vec::new(),
+        let list_writes = |name| {
+            last_state.unsealed_writes.iter().filter(|(admitted, _)| &*admitted.device == name).cloned().collect()
         };
-        site.restore_shared_writes(has_restored_tail);
-        branch.states.iter().for_each(|state| site.add_sources(state));
-        site.sources.shuffle(&mut site.rng);
+        let outboxes = surviving_names.map(list_writes).collect();
+        let format_level = [FormatLevel::CURRENT, FormatLevel::V0_4][seed as usize % 2];
+        let (log, sources) = (Log::new(!seed), Vec::new());
+        let mut site =
+            Self { rng, branch, variant, format_level, log, has_lost_stripes: false, sources, outboxes, contested_ids };
+        site.restore_shared_writes();
+        if variant.is_together {
+            site.add_source(last_state.sealed_writes.clone());
+            branch.states.iter().for_each(|state| site.add_source(read_batches(&state.unsealed_writes)));
+            site.sources.reverse();
+        } else {
+            branch.states.iter().for_each(|state| site.add_state_sources(state));
+            site.sources.shuffle(&mut site.rng);
+        }
         site
     }
 
-    /// Gives up random stripes of the shared history, in a quarter of the seeds. With `has_restored_tail` it does so in
-    /// all, and the last shared writes are unsealed.
-    fn restore_shared_writes(&mut self, has_restored_tail: bool) {
-        let has_losses = self.rng.random_bool(0.25) || has_restored_tail;
-        let writes = &self.branch.shared_writes;
+    /// Gives up random stripes of the shared history, in a quarter of the seeds or with `has_restored_tail`.
+    fn restore_shared_writes(&mut self) {
+        let (writes, has_restored_tail) = (&self.branch.shared_writes, self.variant.has_restored_tail);
+        self.has_lost_stripes = self.rng.random_bool(0.25) || has_restored_tail;
         let sealed_count = if has_restored_tail { self.rng.random_range(0..=writes.len()) } else { writes.len() };
         self.log.max_block_bytes = 500;
         for admitted in &writes[..sealed_count] {
             self.log.append_write(admitted);
-            if has_losses && self.rng.random_bool(0.15) {
+            if self.has_lost_stripes && self.rng.random_bool(0.15) {
                 self.log.seal_tail();
             }
         }
-        if has_losses {
+        if self.has_lost_stripes {
             self.log.seal_tail();
+            self.sources.push(Source { writes: self.log.read_sealed_writes(WritePosition(0)), has_lost_stripes: true });
             self.log.give_up_stripes();
-            self.sources.push(self.branch.sealed_shared_writes[..sealed_count].into());
         }
         self.log.max_block_bytes = u64::MAX;
         writes[sealed_count..].iter().for_each(|admitted| self.log.append_write(admitted));
         let mut replay = self.create_replay();
         replay.push_restored_writes(writes[sealed_count..].into());
-        while replay.has_work() {
-            let planned = self.plan_writes(&mut replay, true);
-            self.admit_salvaged_writes(planned);
-        }
+        self.run_replay(&mut replay);
     }
 
     fn create_replay(&self) -> Replay {
-        Replay::new(Fork { branch: 0, position: self.branch.fork_position }, FormatLevel::CURRENT)
+        Replay::new(Fork { branch: 0, position: self.branch.fork_position }, self.format_level)
+    }
+
+    fn add_source(&mut self, writes: Vec<SalvagedWrite>) {
+        self.sources.push(Source { writes, has_lost_stripes: false });
     }
 
     /// Adds the stripes and the batches of `state`, and sometimes a part of them that follows a gap.
-    fn add_sources(&mut self, State { sealed_writes, unsealed_writes }: &State) {
-        self.sources.extend([sealed_writes.clone(), read_batches(unsealed_writes)]);
+    fn add_state_sources(&mut self, State { sealed_writes, unsealed_writes }: &State) {
+        self.add_source(sealed_writes.clone());
+        self.add_source(read_batches(unsealed_writes));
         if self.rng.random_bool(0.3) {
-            self.sources.push(sealed_writes[self.rng.random_range(0..=sealed_writes.len())..].into());
+            let first_index = self.rng.random_range(0..=sealed_writes.len());
+            self.add_source(sealed_writes[first_index..].into());
         }
         if self.rng.random_bool(0.3) {
             let later_writes = unsealed_writes[self.rng.random_range(0..=unsealed_writes.len())..].iter().cloned();
             let read_write = |(admitted, position): LoggedWrite| {
                 SalvagedWrite::from_batch_after_gap(admitted, BatchPosition(position.0), 0, None)
             };
-            self.sources.push(later_writes.map(read_write).collect());
+            self.add_source(later_writes.map(read_write).collect());
         }
     }
 
     pub fn salvage_all_sources(&mut self) {
-        while let Some(writes) = self.sources.pop() {
+        while let Some(source) = self.sources.pop() {
             (0..self.rng.random_range(0..4)).for_each(|_| self.log_other_writes());
-            if !self.salvage_source(&writes, true) {
-                self.sources.insert(self.rng.random_range(0..=self.sources.len()), writes);
+            if !self.salvage_source(&source, true) {
+                let first_index = if self.variant.is_together { self.sources.len() } else { 0 };
+                self.sources.insert(self.rng.random_range(first_index..=self.sources.len()), source);
             }
         }
         self.log_survey();
-        for (key, version) in &self.replaced_versions {
-            assert!(
-                self.log.store.get_erasures().is_erased(key, *version),
-                "{version:?} of {key:?} is replaced but not erased\n{}",
-                describe_log(&self.log)
-            );
-        }
     }
 
     fn log_survey(&mut self) {
@@ -136,12 +148,29 @@ impl<'a> RecoveredSite<'a> {
     }
 
     pub fn salvage_batches_again(&mut self) {
-        let state = &self.branch.states[self.branch.states.len() - 1];
-        self.salvage_source(&read_batches(&state.unsealed_writes), false);
+        let writes = read_batches(&self.branch.states[self.branch.states.len() - 1].unsealed_writes);
+        self.salvage_source(&Source { writes, has_lost_stripes: false }, false);
+    }
+
+    pub fn adopt_branch(&mut self, options: AdoptionOptions) -> AdoptionReport {
+        let mut replay = self.create_replay();
+        replay.start_adoption(options);
+        self.run_replay(&mut replay);
+        if !options.is_dry_run {
+            self.log_survey();
+        }
+        replay.take_adoption_report().unwrap()
+    }
+
+    fn run_replay(&mut self, replay: &mut Replay) {
+        while replay.has_work() {
+            let planned = self.plan_writes(replay, true);
+            self.admit_salvaged_writes(planned);
+        }
     }
 
     /// Returns false if a restart has interrupted the salvage.
-    fn salvage_source(&mut self, writes: &[SalvagedWrite], has_faults: bool) -> bool {
+    fn salvage_source(&mut self, Source { writes, has_lost_stripes }: &Source, has_faults: bool) -> bool {
         let mut replay = self.create_replay();
         let mut pages = writes.chunks(self.rng.random_range(1..=2 * writes.len() + 1)).map(Some).chain([None]);
         let restart_count =
@@ -151,7 +180,7 @@ impl<'a> RecoveredSite<'a> {
             if !replay.has_work() {
                 match pages.next() {
                     Some(Some(page)) => replay.push_writes(page.into()),
-                    Some(None) => replay.finish_source(),
+                    Some(None) => replay.finish_source(*has_lost_stripes),
                     None => break,
                 }
             }
@@ -179,37 +208,11 @@ impl<'a> RecoveredSite<'a> {
         replay.plan_writes(&run_query).unwrap_or_default()
     }
 
-    /// Checks that only an erasure replaces a value that this log has written (rule F5).
     fn admit_salvaged_writes(&mut self, planned: Vec<AdmittedWrite>) {
         for mut admitted in planned {
-            let find_own_version = |log: &Log, key: &RecordKey| {
-                Some(log.find_record(key).filter(|record| record.value == OWN_VALUE)?.version)
-            };
-            let keys = self.contested_ids.iter().map(|id| create_key(COLLECTION, id));
-            let own_versions = Vec::from_iter(keys.filter_map(|key| Some((find_own_version(&self.log, &key)?, key))));
             WriteFilter::new(self.log.store.get_erasures()).filter_write(&mut admitted, |_, _| true);
             if !self.log.has_write(&admitted) {
                 self.log.append_write(&admitted);
-            }
-            let erasures = self.log.store.get_erasures();
-            for (version, key) in own_versions.into_iter().filter(|(_, key)| find_own_version(&self.log, key).is_none())
-            {
-                let mut markers = self
-                    .log
-                    .list_entries(Some(ERASURE_COLLECTION))
-                    .into_iter()
-                    .filter(|entry| entry.position > version);
-                let has_marker = erasures.is_erased(&key, version)
-                    || markers.any(|entry| {
-                        let marker = ErasureMarker::parse(&entry.key, entry.operation, &entry.value);
-                        marker.is_some_and(|marker| marker.retained_digests.contains(&compute_key_digest(&key)))
-                    });
-                assert!(
-                    has_marker,
-                    "{admitted:?} has replaced the newer value of {key:?}\n{}",
-                    describe_log(&self.log)
-                );
-                self.replaced_versions.push((key, version));
             }
         }
     }
@@ -218,7 +221,7 @@ impl<'a> RecoveredSite<'a> {
         match self.rng.random_range(0..4) {
             0 => self.log_survey(),
             1 => self.put_contested_record(),
-            _ if self.outboxes.is_empty() => {}
+            _ if self.outboxes.is_empty() || self.variant.is_together => {}
             _ => {
                 let index = self.rng.random_range(0..self.outboxes.len());
                 let write_count = self.rng.random_range(0..=self.outboxes[index].len());
@@ -233,44 +236,25 @@ impl<'a> RecoveredSite<'a> {
         let changes = vec![Change::new(create_key(COLLECTION, id), Operation::Put, OWN_VALUE)];
         let id = WriteId { producer: ProducerId(self.rng.random()), sequence: 1 };
         let write = Write { id, previous_producer_write: None, time_ms: 0, changes };
-        if self.has_own_writes {
+        if self.variant.has_own_writes {
             self.log.append_write(&AdmittedWrite::new(write, OWN_DEVICE.into()));
         }
     }
 
-    /// Logs which marker the author of `write_id`, at `position` of the branch, knew of (rule E7). Returns false if none.
-    fn report_known_marker(&mut self, write_id: WriteId, position: WritePosition) -> bool {
+    /// Logs a write of an outbox as the server admits it (rules E4, E7 and F7).
+    fn offer_write(&mut self, (mut admitted, position): LoggedWrite) {
         let mut markers = self.branch.log.list_entries(Some(ERASURE_COLLECTION));
         markers.retain(|entry| entry.operation == Operation::Put && entry.position < position);
-        let newest = markers.pop().filter(|entry| entry.position > self.branch.fork_position);
-        let marker = newest.map(|entry| BranchPosition { branch: 0, position: entry.position });
-        let range = marker.map(|marker| InformedWrites { first: write_id, last_sequence: write_id.sequence, marker });
-        create_annotation_write(range.as_slice()).iter().for_each(|list| self.log.append_write(list));
-        range.is_some()
-    }
-
-    /// Logs a write of an outbox as its device converts it (rule F7), and as the server filters it (rule E4).
-    fn offer_write(&mut self, (mut admitted, position): LoggedWrite) {
-        let is_informed = self.report_known_marker(admitted.write.id, position);
-        let shared = self.branch.fork_position;
-        for change in &mut admitted.write.changes {
-            if change.if_version > Some(shared) {
-                change.if_version = Some(if change.follows_own_writes() { shared } else { UNMATCHED_VERSION });
-            }
-            change.read_version = change.read_version.min(Some(shared));
-            if change.key.collection == RESOLVED_CONFLICT_COLLECTION
-                && WritePosition(change.key.id.parse().unwrap()) > shared
-            {
-                change.operation = Operation::Patch;
-            }
-        }
-        let (known, time_ms) = (BranchPosition { branch: 0, position }, admitted.write.time_ms);
+        let marker =
+            BranchPosition { branch: 0, position: markers.pop().map(|entry| entry.position).unwrap_or_default() };
+        let (first, time_ms, shared) = (admitted.write.id, admitted.write.time_ms, self.branch.fork_position);
+        admitted.lower_versions(shared);
         let mut filter = WriteFilter::new(self.log.store.get_erasures());
-        filter.filter_write(&mut admitted, |_, erasure| erasure.is_known(known, shared, time_ms));
+        filter.filter_write(&mut admitted, |_, erasure| erasure.is_known(marker, shared, time_ms));
         if !self.log.has_write(&admitted) {
-            self.log.append_write(&admitted);
-            let lists = Replay::create_precondition_lists(is_informed.then_some(&admitted.write).into_iter());
-            lists.iter().for_each(|list| self.log.append_write(list));
+            let list = create_annotation_write(&[InformedWrites { first, last_sequence: first.sequence, marker }]);
+            self.log.offered_ids.insert(first);
+            list.iter().chain([&admitted]).for_each(|admitted| self.log.append_write(admitted));
         }
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use pallas_codec::entry::{LogEntry, Operation, RecordKey, WriteId, WritePosition};
 use pallas_model::record::LogReader;
-use pallas_server_core::archive::is_generated_by_salvage;
+use pallas_server_core::annotation::is_generated_by_salvage;
 use pallas_wire::collection::{ERASURE_COLLECTION, ORIGIN_COLLECTION, get_owning_collection};
 use pallas_wire::erasure::ErasureMarker;
 

@@ -10,6 +10,7 @@ use std::time::Duration;
 use pallas_codec::entry::{LogEntry, Operation, Outcome, RecordKey, WriteId, WritePosition};
 use pallas_device_core::{ClientError, Consistency, Read, ReadOutput, ReadValue, RecordView, Source};
 use pallas_model::record::LogReader;
+use pallas_server_core::annotation::is_generated_by_salvage;
 use pallas_wire::client_message::ReadRefusal;
 use pallas_wire::collection::{ORIGIN_COLLECTION, get_owning_collection};
 use pallas_wire::ids::{BranchId, Epoch};
@@ -205,7 +206,7 @@ impl History {
         // The server logs its annotations outside any plan.
         let is_salvaged = self.salvaged_writes.contains(&(epoch.branch(), id))
             || get_owning_collection(&entry.key) == ORIGIN_COLLECTION;
-        if is_salvaged && self.is_correction(epoch.branch(), entry, offset) {
+        if is_salvaged && write.is_none() && is_generated_by_salvage(id) {
             self.check_correction(environment, epoch.branch(), entry);
             return true;
         }

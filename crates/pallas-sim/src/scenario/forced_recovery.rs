@@ -3,6 +3,7 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
+use pallas_server_core::salvage::AdoptionOptions;
 use pallas_wire::forced_recovery::OrderWithRevocations;
 use pallas_wire::register::RegisterValue;
 use rand::Rng;
@@ -123,6 +124,27 @@ impl Scenario<'_> {
             devices.iter().all(|&index| scenario.world.devices[index].get_status().epoch.branch() == branch)
                 && write_ids.iter().all(|&write_id| scenario.world.history.is_logged(branch, write_id))
         })
+    }
+
+    /// Plays the operator, who adopts the other branches.
+    pub(super) fn adopt_branches(&mut self) -> StageResult {
+        self.world.environment.print_trace(format_args!("stage: adoption"));
+        let (mut shortage, mut started_epoch) = (super::space::ReportedShortage::default(), None);
+        self.wait_until("the adoption finishes", |scenario| {
+            scenario.provide_space(&mut shortage);
+            let (branch, now) = (scenario.get_branch(), scenario.world.environment.now);
+            scenario.world.servers.iter_mut().filter_map(|node| node.process.as_mut()).any(|process| {
+                let (machine, now) = (&mut process.machine, process.clock.get_local_time(now));
+                let epoch = machine.get_restored_epoch().filter(|epoch| epoch.branch() == branch);
+                if epoch > started_epoch && machine.start_adoption(now, AdoptionOptions::default()) {
+                    started_epoch = epoch;
+                }
+                machine.take_adoption_report(now).is_some()
+            })
+        })?;
+        let branch = self.get_branch();
+        self.world.history.check_adoption(&mut self.world.environment, branch);
+        Ok(self.world.run_for(Duration::from_secs(1))?)
     }
 
     /// Cuts off some devices while the site goes on, so that they hold only an outdated value, and returns them.

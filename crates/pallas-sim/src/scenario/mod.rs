@@ -96,6 +96,9 @@ impl Scenario<'_> {
         self.wait_until("each salvaged marker has erased the earlier values", |scenario| {
             scenario.world.history.find_unerased_value(scenario.get_branch()).is_none()
         })?;
+        if self.world.environment.settings.ends_with_flood {
+            self.adopt_branches()?;
+        }
         self.world.environment.record_situation(situation);
         Ok(())
     }

@@ -28,6 +28,12 @@ pub struct ErasureMarker {
     /// Single entries that the marker erases, of records that keep their later values (rule E7). Needs format level 4.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub erased_positions: Vec<WritePosition>,
+    /// For a salvaged marker, its `erased_positions` in the branches that logged it earlier.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub erased_origins: Vec<BranchPosition>,
+    /// The last position of the log when the erasure was planned. It ranks a marker that is salvaged after a missing batch.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub planned_position: Option<WritePosition>,
     /// For a salvaged marker, the listed uploads that it omits, by the position of a progress record or descriptor.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub listed_uploads: Vec<WritePosition>,
@@ -103,6 +109,8 @@ impl ErasureMarker {
             origins,
             retained_digests,
             erased_positions,
+            erased_origins: Vec::new(),
+            planned_position: None,
             listed_uploads,
             owner_digests,
         }
@@ -110,14 +118,18 @@ impl ErasureMarker {
 
     /// Returns the changes of the write that erases `keys`.
     pub fn create_changes(marker_id: String, reason: ErasureReason, keys: &[RecordKey]) -> Vec<Change> {
+        Self::new(reason).into_changes(marker_id, keys)
+    }
+
+    /// As [`Self::create_changes`], with the other fields of this marker.
+    pub fn into_changes(self, marker_id: String, keys: &[RecordKey]) -> Vec<Change> {
         let create_owner_entry = |key: &RecordKey| {
             let id = create_descriptor_prefix(&key.collection, &key.id);
             (compute_key_digest(&RecordKey { collection: ATTACHMENT_COLLECTION.into(), id }), compute_key_digest(key))
         };
         let records = keys.iter().filter(|key| !is_reserved_collection(&key.collection));
         let owner_digests = records.map(create_owner_entry).collect();
-        let marker =
-            Self { key_digests: keys.iter().map(compute_key_digest).collect(), owner_digests, ..Self::new(reason) };
+        let marker = Self { key_digests: keys.iter().map(compute_key_digest).collect(), owner_digests, ..self };
         let marker_key = RecordKey { collection: ERASURE_COLLECTION.into(), id: marker_id };
         let deletions = keys.iter().map(|key| Change::new(key.clone(), Operation::Delete, ""));
         deletions.chain([Change::new(marker_key, Operation::Put, marker.encode())]).collect()

@@ -8,10 +8,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use clap::Subcommand;
-use pallas_codec::entry::WritePosition;
+use pallas_codec::entry::{RecordKey, WritePosition};
 use pallas_net::document::Document;
 use pallas_net::fleet::FleetDirectory;
-use pallas_server::admin::AdminClient;
+use pallas_server::admin::{AdminClient, AdoptionOptions, AdoptionReport};
 use pallas_server_core::{ForcedRecoveryStatus, NeededDevices, ServerState, ServerStatus};
 use pallas_status::finding::format_count;
 use pallas_wire::forced_recovery::{OrderWithRevocations, RecoveryRequest};
@@ -68,6 +68,30 @@ pub enum RestoreCommand {
         #[arg(long)]
         json: bool,
     },
+    /// Give the records whose salvaged writes are listed conflicts the state that they had before the forced recovery
+    Adopt {
+        /// Data directory of the running server
+        #[arg(long, value_name = "DIR")]
+        data_dir: PathBuf,
+        /// Change the records. Without this flag, they are only listed
+        #[arg(long)]
+        apply: bool,
+        /// Also replace the values that were written after the recovery. Each is then listed as overwritten
+        #[arg(long)]
+        include_edited: bool,
+        /// Print the result as JSON
+        #[arg(long)]
+        json: bool,
+    },
+    /// Stop applying the writes from before a forced recovery, so that a history can be imported. This cannot be undone
+    Close {
+        /// Data directory of the running server
+        #[arg(long, value_name = "DIR")]
+        data_dir: PathBuf,
+        /// Close although `pallas restore adopt` would change records. They keep their conflicts
+        #[arg(long)]
+        keep_conflicts: bool,
+    },
 }
 
 impl RestoreCommand {
@@ -100,7 +124,59 @@ impl RestoreCommand {
             }
             Self::Force { order, data_dir, json } => print_reports(&force_recovery(&order, &data_dir)?, json),
             Self::Report { data_dir, json } => print_reports(&AdminClient::connect(&data_dir)?.get_status()?, json),
+            Self::Adopt { data_dir, apply, include_edited, json } => {
+                let options = AdoptionOptions { is_dry_run: !apply, includes_edited: include_edited };
+                let report = AdminClient::connect(&data_dir)?.adopt_branches(options)?;
+                if json {
+                    println!("{}", serde_json::to_string_pretty(&report)?);
+                } else {
+                    print_adoption(&report, options);
+                }
+                Ok(())
+            }
+            Self::Close { data_dir, keep_conflicts } => close_branches(&data_dir, keep_conflicts),
         }
+    }
+}
+
+fn close_branches(data_directory: &Path, keeps_conflicts: bool) -> Result<()> {
+    let mut server = AdminClient::connect(data_directory)?;
+    let adopted_count =
+        server.adopt_branches(AdoptionOptions { is_dry_run: true, includes_edited: false })?.adopted_count;
+    ensure!(
+        adopted_count == 0 || keeps_conflicts,
+        "nothing was closed: `pallas restore adopt` would change {}, which it cannot do afterwards; run it first, or add \
+         --keep-conflicts",
+        format_count(adopted_count as u64, "record")
+    );
+    match server.close_branches()? {
+        0 => println!("This site has no open branch."),
+        _ => println!("Closed. A write from before the forced recovery that still returns is listed as a conflict."),
+    }
+    Ok(())
+}
+
+fn print_adoption(report: &AdoptionReport, options: AdoptionOptions) {
+    let print_keys = |title: &str, count: usize, keys: &BTreeSet<RecordKey>| {
+        println!("{title}: {}", format_count(count as u64, "record"));
+        keys.iter().for_each(|key| println!("  {}/{}", key.collection, key.id.escape_debug()));
+        if count > keys.len() {
+            println!("  and {} more", count - keys.len());
+        }
+    };
+    let title = if options.is_dry_run { "Would change" } else { "Changed" };
+    print_keys(title, report.adopted_count, &report.adopted_keys);
+    println!("Conflicts: {} resolved, {} added", report.resolved_conflict_count, report.added_conflict_count);
+    if report.edited_count > 0 {
+        print_keys(
+            "Edited since the recovery, or in a batch with such a record",
+            report.edited_count,
+            &report.edited_keys,
+        );
+        println!("Resolve their conflicts in the app, or add --include-edited to replace those edits.");
+    }
+    if options.is_dry_run && report.adopted_count + report.resolved_conflict_count + report.added_conflict_count > 0 {
+        println!("Nothing was changed. Add --apply once all surviving devices are back.");
     }
 }
 

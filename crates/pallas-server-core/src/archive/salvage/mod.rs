@@ -12,7 +12,6 @@ use std::time::Duration;
 use pallas_codec::entry::{WriteId, WritePosition};
 use pallas_codec::hash::Hash;
 use pallas_wire::compatibility::FormatLevel;
-use pallas_wire::ids::BranchId;
 use pallas_wire::register::branch::{Branch, SalvageCounts};
 use pallas_wire::register::fork::Fork;
 use pallas_wire::register::{RegisterValue, Version};
@@ -24,9 +23,10 @@ use self::sealed_source::{Readability, SealedSource};
 use super::Archive;
 use super::context::Context;
 use super::effect::{JobId, Work, WorkError, WorkOutput, Workspace};
-use super::replay::{Replay, SalvagedWrite, is_generated_by_salvage};
+use crate::annotation::is_generated_by_salvage;
 use crate::link::Link;
 use crate::membership::presence::Presence;
+use crate::salvage::{AdoptionOptions, AdoptionReport, Replay, SalvagedWrite};
 use crate::tail::LoggedBatch;
 
 const PASS_CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -42,26 +42,25 @@ struct Pass {
     setup: VecDeque<Work>,
     unread_ranges: VecDeque<RangeInclusive<WritePosition>>,
     has_gaps: bool,
-    /// Whether only the corrections remain.
+    /// Whether all its writes are pushed.
     is_read: bool,
 }
 
-/// What this epoch has salvaged from one source.
-#[derive(Default)]
-struct Progress {
-    write_count: u64,
-    /// The writes that had no effect.
-    conflicts: BTreeSet<WriteId>,
-    /// The writes whose conflicts salvage itself has resolved.
-    resolved_writes: BTreeSet<WriteId>,
+/// An adoption that an administrator has requested (rule F8).
+struct RequestedAdoption {
+    options: AdoptionOptions,
+    /// The branches whose adoption has not started.
+    forks: Vec<Fork>,
+    is_running: bool,
+    report: AdoptionReport,
 }
 
 /// Runs one piece of work or one plan at a time, so that each plan sees the effects of all earlier ones.
 #[derive(Default)]
 pub struct Salvager {
     sources: BTreeMap<Version, SealedSource>,
-    /// The branches of which a finished source has had sealed writes that the log lacked.
-    finished_branches: BTreeSet<BranchId>,
+    /// Its replay has the default version, which no source has.
+    adoption: Option<RequestedAdoption>,
     pass: Option<Pass>,
     next_pass_check_at: Instant,
     /// Whether the salvage workspace may hold files.
@@ -76,9 +75,9 @@ pub struct Salvager {
     retry_at: Instant,
     planned_writes: Vec<AdmittedWrite>,
     unapplied_writes: BTreeSet<WriteId>,
-    /// By source. It adds to the counts in the register.
-    progress: BTreeMap<Version, Progress>,
-    /// Whether some unsealed batches are not pushed yet, because the outboxes go first.
+    /// What this epoch has salvaged from each source. It adds to the counts in the register.
+    counts: BTreeMap<Version, SalvageCounts>,
+    /// Whether some unsealed batches are not pushed yet, because other sources go first.
     pub has_deferred_batches: bool,
     /// When a stripe was last pulled, a write salvaged, or a source finished.
     pub last_progress_at: Option<Instant>,
@@ -123,6 +122,11 @@ impl Archive {
         }
     }
 
+    /// Returns whether sealed writes of some branch are being pulled or replayed.
+    pub fn is_reading_branch_stripes(&self, now: Instant) -> bool {
+        self.salvager.sources.values().any(|source| source.is_readable(now))
+    }
+
     /// Returns whether some branch may have sealed writes that the log lacks, and that can still be read.
     pub fn may_salvage_writes(&self, now: Instant, presence: &Presence) -> bool {
         self.salvager.sources.values().any(|source| source.may_have_unread_writes(now, &self.state.fetcher, presence))
@@ -144,12 +148,7 @@ impl Salvager {
             let source = previous_sources.remove(&branch.version).unwrap_or_else(create_source);
             self.sources.insert(branch.version, source);
         }
-        let finished = value.branches.iter().filter(|state| {
-            let has_own_writes = !state.is_base() && state.archive.sealed.write > state.fork_position;
-            state.missing_ranges.is_empty() && (has_own_writes || state.counts.write_count > 0)
-        });
-        self.finished_branches = finished.map(|state| value.find_fork(state).branch).collect();
-        self.progress.retain(|version, _| !previous_sources.contains_key(version));
+        self.counts.retain(|version, _| !previous_sources.contains_key(version));
         self.pass.take_if(|pass| !self.sources.contains_key(&pass.version));
     }
 
@@ -157,6 +156,24 @@ impl Salvager {
         if !writes.is_empty() {
             self.unsealed_writes.push_back((version, fork, writes));
         }
+    }
+
+    /// Schedules the adoption of `forks`. Returns false if another one is unfinished.
+    pub fn start_adoption(&mut self, forks: Vec<Fork>, options: AdoptionOptions) -> bool {
+        self.take_adoption_report();
+        let is_started = self.adoption.is_none();
+        self.adoption.get_or_insert(RequestedAdoption {
+            options,
+            forks,
+            is_running: false,
+            report: Default::default(),
+        });
+        is_started
+    }
+
+    /// Returns the result of the adoption, once its writes are saved.
+    pub fn take_adoption_report(&mut self) -> Option<AdoptionReport> {
+        Some(self.adoption.take_if(|adoption| adoption.forks.is_empty() && !adoption.is_running)?.report)
     }
 
     /// Returns the number of the plan that may be running or awaiting its receipts.
@@ -181,21 +198,15 @@ impl Salvager {
         for receipt in receipts.iter().filter(|receipt| self.unapplied_writes.remove(&receipt.write_id)) {
             self.last_progress_at = Some(now);
             if !is_generated_by_salvage(receipt.write_id) {
-                let progress = self.progress.entry(self.current_version).or_default();
-                progress.write_count += 1;
-                progress.conflicts.extend((!receipt.outcome.is_effective()).then_some(receipt.write_id));
+                let counts = self.counts.entry(self.current_version).or_default();
+                counts.write_count += 1;
+                counts.conflict_count += u64::from(!receipt.outcome.is_effective());
             }
         }
     }
 
     pub fn get_counts(&self, version: Version) -> SalvageCounts {
-        let Some(Progress { write_count, conflicts, resolved_writes }) = self.progress.get(&version) else {
-            return SalvageCounts::default();
-        };
-        SalvageCounts {
-            write_count: *write_count,
-            conflict_count: conflicts.difference(resolved_writes).count() as u64,
-        }
+        self.counts.get(&version).copied().unwrap_or_default()
     }
 
     /// Iterates over the branches whose sealed writes are all in the log, until the register says so.
@@ -249,11 +260,12 @@ impl Salvager {
                 self.replays.entry(pass.version).and_modify(|replay| replay.push_writes(writes));
             }
             (WorkOutput::Planned { mut replay, result }, _) => {
-                self.progress
-                    .entry(self.current_version)
-                    .or_default()
-                    .resolved_writes
-                    .append(&mut replay.resolved_writes);
+                if let Some(report) = replay.take_adoption_report()
+                    && let Some(adoption) =
+                        self.adoption.as_mut().filter(|_| self.current_version == Version::default())
+                {
+                    adoption.report.add_report(report);
+                }
                 self.replays.insert(self.current_version, *replay);
                 self.planned_writes = result?;
                 self.unapplied_writes = self.planned_writes.iter().map(|admitted| admitted.write.id).collect();
@@ -276,7 +288,6 @@ impl Salvager {
             && let Some((workspace, mut work)) = self.select_work(context.now, context.state.format_level)
         {
             if let Work::PlanReplay(replay) = &mut work {
-                replay.has_finished_source = self.finished_branches.contains(&replay.fork.branch);
                 replay.is_space_short =
                     context.state.space.is_some_and(|space| space.free_bytes < MIN_AMPLE_FREE_BYTES);
             }
@@ -301,7 +312,8 @@ impl Salvager {
                 match pass.setup.pop_front().or_else(|| pass.unread_ranges.front().cloned().map(Work::ReadWrites)) {
                     Some(work) => return Some((Workspace::Salvage, work)),
                     None if !std::mem::replace(&mut pass.is_read, true) => {
-                        self.replays.entry(pass.version).and_modify(Replay::finish_source);
+                        let is_complete = pass.readability.is_complete || !pass.has_gaps;
+                        self.replays.entry(pass.version).and_modify(|replay| replay.finish_source(is_complete));
                     }
                     None => self.finish_pass(now),
                 }
@@ -311,8 +323,16 @@ impl Salvager {
                 let replay = self.replays.remove(&version).filter(|replay| replay.fork == fork);
                 let replay = self.replays.entry(version).or_insert(replay.unwrap_or(Replay::new(fork, format_level)));
                 replay.push_writes(writes);
-                replay.finish_source();
+                replay.finish_source(false);
+            } else if let Some(adoption) = &mut self.adoption
+                && let Some(fork) = adoption.forks.pop()
+            {
+                adoption.is_running = true;
+                let mut replay = Replay::new(fork, format_level);
+                replay.start_adoption(adoption.options);
+                self.replays.insert(Version::default(), replay);
             } else {
+                self.adoption.iter_mut().for_each(|adoption| adoption.is_running = false);
                 let is_obsolete = self.sources.is_empty() && std::mem::take(&mut self.is_workspace_used);
                 return is_obsolete.then_some((Workspace::Salvage, Work::DiscardScratch));
             }

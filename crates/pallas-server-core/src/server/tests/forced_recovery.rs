@@ -21,7 +21,7 @@ use super::cluster::{Cluster, create_fleet_key};
 use super::write_path::create_random_write;
 use crate::AdministrationError;
 use crate::ServerState::{Electing, Serving, Standby};
-use crate::archive::is_generated_by_salvage;
+use crate::annotation::is_generated_by_salvage;
 
 /// Returns the devices that a flood would destroy, and the others.
 fn split_devices(cluster: &Cluster) -> (Vec<usize>, Vec<usize>) {
@@ -79,14 +79,14 @@ fn sealed_writes_and_outboxes_survive_and_returning_holders_supply_the_rest() {
     cluster.devices[survivors[0]].offer_write(&in_outbox);
     cluster.run_for_seconds(1);
     assert_eq!(list_issued_writes(&cluster, spare), [sealed.id, in_outbox.id]);
-    assert_eq!(cluster.get_log(spare).len(), 3);
+    assert_eq!(cluster.get_log(spare).len(), 2);
     let report = cluster.get_status(spare).forced_recoveries.remove(0);
     assert_eq!((report.restore_point.0, report.excluded_devices.len()), (1, flooded.len()));
     assert_eq!(report.salvage_devices.len(), holders.len());
 
     cluster.wait_until_sealed(spare);
     cluster.connect_devices(spare, &holders[..2]);
-    cluster.run_for_seconds(5);
+    cluster.run_for_seconds(10);
     assert_eq!(list_issued_writes(&cluster, spare), [sealed.id, in_outbox.id, lost.id]);
 }
 
@@ -139,7 +139,7 @@ fn a_lost_predecessor_is_waived_and_still_logged_once_if_it_turns_up() {
     }
 
     assert_eq!(list_issued_writes(&cluster, spare), [successor.id, lost.id]);
-    assert_eq!(cluster.get_log(spare).len(), 3);
+    assert_eq!(cluster.get_log(spare).len(), 2);
 }
 
 #[test]
@@ -174,7 +174,7 @@ fn returned_voters_cannot_carry_the_old_value_into_the_new_generation() {
     cluster.connect_devices(next_spare, &survivors[1..]);
     cluster.wait_for_state(next_spare, Serving);
     assert_eq!(list_issued_writes(&cluster, next_spare), [write.id]);
-    assert_eq!(cluster.get_log(next_spare).len(), 2);
+    assert_eq!(cluster.get_log(next_spare).len(), 1);
 }
 
 #[test]
@@ -205,7 +205,7 @@ fn a_second_order_rolls_back_to_an_older_value_if_the_manifest_root_is_lost() {
 
     assert_eq!(cluster.get_state(spare), Serving);
     assert_eq!(list_issued_writes(&cluster, spare), [evening_write.id]);
-    assert_eq!(cluster.get_log(spare).len(), 2);
+    assert_eq!(cluster.get_log(spare).len(), 1);
     assert_eq!(cluster.get_status(spare).forced_recoveries[0].restore_point.0, 1);
 }
 

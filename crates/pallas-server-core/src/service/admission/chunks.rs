@@ -86,6 +86,7 @@ impl Admission {
             let write = &offered.admitted.write;
             self.bundler.accepts_write(&self.producers, write)
                 && !self.erasures.may_alter_write(write)
+                && !self.returning_outboxes.holds_write(offered)
                 && offered.has_prerequisites_in(&self.producers)
                 && !self.legacy_devices.lacks_list(source, offered, &self.producers)
         }) {

@@ -3,6 +3,7 @@
 mod bulk_shares;
 mod chunks;
 mod offers;
+mod returning_outboxes;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
@@ -20,12 +21,12 @@ use self::bulk_shares::BulkShares;
 pub use self::bulk_shares::compute_bulk_share;
 use self::chunks::{Chunks, LargeWrite};
 pub use self::offers::{InvalidOffer, Offer};
+use self::returning_outboxes::ReturningOutboxes;
 use super::allowance::{Allowance, Demand};
 use super::bundler::Bundler;
 use super::credit::Grants;
 use super::enrolment::Enrolments;
 use super::erasure_gate::{ErasureGate, Knowledge};
-use super::failed_edits::FailedEdits;
 use super::informed_outboxes::InformedOutboxes;
 use super::legacy_devices::LegacyDevices;
 use super::offer_queue::{OfferQueues, OfferedWrite, TURN_BYTES};
@@ -33,7 +34,6 @@ use super::producer_owners::ProducerOwners;
 use super::producer_table::ProducerTable;
 use super::recent_deletions::RecentDeletions;
 use super::shared_tags::SharedTags;
-use crate::archive::Replay;
 use crate::effect::Source;
 use crate::tail::{Chunk, encode_large_write};
 
@@ -73,6 +73,7 @@ pub struct Admission {
     pub bundler: Bundler,
     pub erasures: ErasureGate,
     pub informed_outboxes: InformedOutboxes,
+    pub returning_outboxes: ReturningOutboxes,
     large_write: Option<LargeWrite>,
     /// The bundle whose chunks are being added to batches. It excludes a large write.
     bundle: Option<(Chunks, Vec<(Source, OfferedWrite)>)>,
@@ -85,7 +86,6 @@ pub struct Admission {
     /// Whether outboxes wait for their predecessors all the same, because salvage is about to supply them.
     defers_waivers: bool,
     recent_deletions: RecentDeletions,
-    failed_edits: FailedEdits,
     is_backlogged: bool,
     /// The number of consecutive batches, up to the last, that held only a chunk.
     chunk_only_count: usize,
@@ -108,13 +108,13 @@ impl Admission {
             bundle: None,
             erasures: ErasureGate::new(erasures),
             informed_outboxes: InformedOutboxes::default(),
+            returning_outboxes: ReturningOutboxes::default(),
             large_write: None,
             receipt_sources: HashMap::new(),
             waiting: BTreeMap::new(),
             may_have_gaps,
             defers_waivers: false,
             recent_deletions: RecentDeletions::default(),
-            failed_edits: FailedEdits::default(),
             is_backlogged: false,
             chunk_only_count: 0,
         }
@@ -124,6 +124,13 @@ impl Admission {
     pub fn allow_gaps(&mut self, defers_waivers: bool) {
         if (self.may_have_gaps, self.defers_waivers) != (true, defers_waivers) {
             (self.may_have_gaps, self.defers_waivers) = (true, defers_waivers);
+            self.queues.schedule_all();
+        }
+    }
+
+    /// Sets whether the writes wait that devices have accepted in another branch.
+    pub fn hold_returning_outboxes(&mut self, is_held: bool) {
+        if std::mem::replace(&mut self.returning_outboxes.is_held, is_held) && !is_held {
             self.queues.schedule_all();
         }
     }
@@ -199,26 +206,13 @@ impl Admission {
         self.queues.schedule_turn(Source::Device(connection));
     }
 
-    /// Queues the preconditions of the informed writes of `selection`, and returns whether there were any.
-    fn queue_precondition_lists(&mut self, selection: &Selection) -> bool {
-        let writes = selection.chunked_writes.iter().chain(&selection.writes).map(|admitted| &admitted.write);
-        let lists = Replay::create_precondition_lists(writes.filter(|write| {
-            self.informed_outboxes.contains_write(write.id)
-                && self.receipt_sources.get(&write.id).is_some_and(|sources| sources.first() != Some(&Source::Salvage))
-        }));
-        let has_lists = !lists.is_empty();
-        if has_lists {
-            self.push_recovered(Source::Annotation, lists);
-        }
-        has_lists
-    }
-
     pub fn remove_connection(&mut self, connection: ConnectionId) {
         self.queues.remove_source(Source::Device(connection));
         self.grants.remove_connection(connection);
         self.bundler.sources.remove(&Source::Device(connection));
         self.erasures.remove_connection(connection);
         self.informed_outboxes.remove_connection(connection);
+        self.returning_outboxes.remove_connection(connection);
         self.legacy_devices.remove_connection(connection);
         self.waiting.remove(&Source::Device(connection));
         if let Some(large) = &mut self.large_write {
@@ -246,9 +240,6 @@ impl Admission {
             && let Some(source) = self.queues.pop_turn()
         {
             byte_count += self.serve_turn(source, &mut selection, &mut allowance);
-        }
-        if self.queue_precondition_lists(&selection) && admits_offers {
-            self.serve_turn(Source::Annotation, &mut selection, &mut allowance);
         }
         self.chunk_only_count = if selection.writes.is_empty() {
             self.chunk_only_count + usize::from(selection.chunk.is_some())
@@ -295,6 +286,7 @@ impl Admission {
             let waits_for_bundle = write.needs_credit_request() && self.bundle.is_some();
             if !is_in_order
                 || waits_for_bundle
+                || self.returning_outboxes.holds_write(offered)
                 || self.large_write.as_ref().is_some_and(waits_for)
                 || !offered.has_prerequisites_in(&self.producers)
                 || !self.producers.contains(write.id)
@@ -351,9 +343,6 @@ impl Admission {
         self.shared_tags.mark_write(source, &mut offered);
         self.legacy_devices.complete_write(source, &mut offered);
         self.apply_erasures(source, &mut offered);
-        if self.may_have_gaps && matches!(source, Source::Device(_)) {
-            self.failed_edits.record_write(&offered.admitted.write);
-        }
         let demand @ Demand { batch_bytes, segment_bytes, .. } = offered.get_demand(source);
         self.bulk_shares.record_write(source, demand, allowance.next_batch);
         allowance.deduct_bytes(batch_bytes, segment_bytes);
@@ -385,13 +374,6 @@ impl Admission {
     fn release_grant(&mut self, source: Source, offered: &OfferedWrite) {
         if let (Source::Device(connection), Some(_)) = (source, &offered.chunk_data) {
             self.grants.release_grant(connection, offered.admitted.write.size_bytes());
-        }
-    }
-
-    pub fn annotate_failed_edits(&mut self, receipts: &[Receipt]) {
-        let writes = self.failed_edits.create_annotations(receipts);
-        if !writes.is_empty() {
-            self.push_recovered(Source::Annotation, writes);
         }
     }
 
@@ -469,22 +451,5 @@ mod tests {
         admission.route_receipts(vec![receipt]);
         admission.forget_applied_deletions();
         assert!(is_admitted(&mut admission, Source::Salvage, &marker));
-    }
-
-    #[test]
-    fn the_precondition_of_an_informed_write_is_saved_in_its_batch() {
-        let key = RecordKey { collection: "patients".into(), id: "1".into() };
-        let creation = Change { if_version: Some(WritePosition(0)), ..Change::new(key, Operation::Put, "{}") };
-        let [informed, uninformed] = [1, 2].map(|producer| create_write(producer, vec![creation.clone()]));
-        let (connection, known) = (ConnectionId(1), BranchPosition { branch: 0, position: WritePosition(2) });
-        let range = InformedWrites { first: informed.write.id, last_sequence: 1, marker: known };
-        let mut admission = Admission::new(&[], ErasureIndex::default(), true);
-        admission.informed_outboxes.record_request(connection, BranchPosition::default(), vec![range]);
-        let [list] = Replay::create_precondition_lists([&informed.write].into_iter()).try_into().unwrap();
-
-        admission.push_recovered(Source::Device(connection), vec![informed.clone(), uninformed.clone()]);
-
-        let selection = admission.select_batch(10_000, true, Allowance::create_unlimited());
-        assert_eq!(selection.writes, [informed, uninformed, list]);
     }
 }

@@ -5,7 +5,7 @@ mod tests;
 
 use std::collections::BTreeMap;
 
-use pallas_codec::entry::{WriteId, WritePosition};
+use pallas_codec::entry::{Outcome, WriteId, WritePosition};
 use pallas_model::record::validate_key;
 use pallas_wire::envelope::{Envelope, MAX_SEEN_ATTACHMENTS};
 use pallas_wire::erasure::{BranchPosition, InformedWrites};
@@ -15,6 +15,7 @@ use pallas_wire::system_record::SystemRecord;
 use pallas_wire::write::{AdmittedWrite, MAX_BATCH_CHANGES, MAX_WRITE_BYTES, Rules, Write};
 
 use super::Admission;
+use crate::annotation::get_closing_write_id;
 use crate::context::Session;
 use crate::effect::Source;
 use crate::service::authorization::authorize_write;
@@ -104,9 +105,15 @@ impl Admission {
                     admitted.lower_versions(shared_position);
                 }
             }
+            let other_branch =
+                self.returning_outboxes.record_write(connection, get_shared_position(branch).map(|_| branch));
+            if other_branch.is_some_and(|branch| self.producers.contains(get_closing_write_id(branch))) {
+                admitted.authorization.rejection.get_or_insert(Outcome::Conflict);
+            }
             admitted.restrict_to_level(self.format_level);
             let mut offered = OfferedWrite::new(admitted, is_outbox_start && index == 0);
             (offered.is_granted, offered.is_tag_evaluated) = (is_granted, is_tag_evaluated);
+            offered.is_returning = other_branch.is_some();
             offered.author_branch = (!is_legacy).then_some(branch);
             offered.knowledge = known_marker
                 .map(|marker| (marker, get_shared_position(marker.branch).unwrap_or(WritePosition(u64::MAX))));

@@ -16,19 +16,20 @@ use pallas_wire::simulation::Mutation;
 use pallas_wire::time::Instant;
 use pallas_wire::write::Receipt;
 
+pub(crate) use self::tail_source::list_forks;
 use self::tail_source::{TailSource, list_tails};
 use super::admission::Admission;
-use crate::archive::{Replay, Salvager};
+use crate::archive::Salvager;
 use crate::context::Context;
 use crate::effect::Source;
 use crate::membership::roster::Roster;
 use crate::tail::{ExtentReader, decrypt_batches, insert_local_batches};
 
-/// The salvage of sealed writes counts as stalled this long after it last found a branch, pulled a stripe or logged a write.
+/// The salvage of sealed writes counts as stalled this long after a group has started to arrive, and after it last pulled a stripe or logged a write.
 const STALL_TIMEOUT: Duration = Duration::from_secs(20);
 
-/// Surviving authors go before batches: their outboxes have no gaps, so their writes keep their order.
-const OUTBOX_PRIORITY_PERIOD: Duration = Duration::from_secs(30);
+/// Devices return in groups. Batches and outboxes wait this long after an arrival for the sources that precede them.
+const SETTLING_DELAY: Duration = Duration::from_secs(5);
 
 #[derive(Debug, Default)]
 pub struct Salvage {
@@ -37,9 +38,11 @@ pub struct Salvage {
     /// The states of other branches in the committed value.
     states: Vec<Branch>,
     has_loss_report: bool,
-    has_queued_start_write: bool,
     has_unfinished_fork: bool,
-    branch_found_at: Instant,
+    /// The first and the last arrival of a group: of a branch, of its batches or of an outbox.
+    first_arrival_at: Instant,
+    last_arrival_at: Option<Instant>,
+    has_batches: bool,
     current_plan: Option<u64>,
     /// The number of writes decoded from each extent.
     pub write_counts: BTreeMap<ExtentId, usize>,
@@ -54,7 +57,21 @@ impl Salvage {
     }
 
     pub fn on_branch_found(&mut self, now: Instant) {
-        (self.has_unfinished_fork, self.branch_found_at) = (true, now);
+        self.has_unfinished_fork = true;
+        self.last_arrival_at = None;
+        self.record_arrival(now);
+    }
+
+    fn record_arrival(&mut self, now: Instant) {
+        if !self.is_settling(now) {
+            self.first_arrival_at = now;
+        }
+        self.last_arrival_at = Some(now);
+    }
+
+    fn is_settling(&self, now: Instant) -> bool {
+        self.last_arrival_at.is_some_and(|time| now < time + SETTLING_DELAY)
+            && now < self.first_arrival_at + STALL_TIMEOUT
     }
 
     /// Sealed writes go first while their salvage progresses: they precede what the outboxes of their authors still hold.
@@ -64,7 +81,7 @@ impl Salvage {
 
     pub fn is_stalled(&self, context: &Context) -> bool {
         let last_progress_at = context.archive.salvager().last_progress_at.unwrap_or_default();
-        context.now >= self.branch_found_at.max(last_progress_at) + STALL_TIMEOUT
+        context.now >= self.first_arrival_at.max(last_progress_at) + STALL_TIMEOUT
     }
 
     /// Reads what the committed `value` lists, and nothing else.
@@ -72,7 +89,7 @@ impl Salvage {
         let mut previous_sources = std::mem::take(&mut self.sources);
         for tail in list_tails(value) {
             let id = (tail.version, tail.extents[0].id);
-            let start_source = || TailSource::start(context, roster, tail, context.now + OUTBOX_PRIORITY_PERIOD);
+            let start_source = || TailSource::start(context, roster, tail);
             self.sources.insert(id, previous_sources.remove(&id).unwrap_or_else(start_source));
         }
         (self.states, self.has_loss_report) = (value.branches.clone(), !value.loss_reports.is_empty());
@@ -106,23 +123,31 @@ impl Salvage {
         }
     }
 
+    /// Follows the order of the branch: sealed writes, batches, outboxes, and then the batches after a missing one.
     pub fn on_tick(&mut self, context: &mut Context, roster: &Roster, admission: &mut Admission) {
-        if !self.has_sources() {
-            return;
+        let had_batches = std::mem::replace(&mut self.has_batches, self.sources.values().any(TailSource::has_batches));
+        if admission.returning_outboxes.take_arrival() || self.has_batches && !had_batches {
+            self.record_arrival(context.now);
         }
-        admission.allow_gaps(self.defers_outboxes(context));
+        let is_reading_stripes = self.has_unfinished_fork || context.archive.is_reading_branch_stripes(context.now);
+        let awaits_stripes = self.is_settling(context.now) || is_reading_stripes && !self.is_stalled(context);
         self.iter_readers().for_each(|reader| reader.request_fragments(context, roster));
         for (&(version, _), source) in &mut self.sources {
-            if context.now >= source.start_time && !Mutation::NoTailSalvage.is_enabled() {
-                let writes = source.take_writes(roster, &self.states, &mut self.write_counts);
+            if !awaits_stripes && !Mutation::NoTailSalvage.is_enabled() {
+                let writes = source.take_writes(context.now, roster, &self.states, &mut self.write_counts);
                 update_salvager(context, |salvager| salvager.push_unsealed_writes(version, source.fork, writes));
             }
         }
-        self.report_deferred_batches(context);
+        let is_replaying = self.has_batches || context.archive.salvager().get_current_plan().is_some();
+        admission.hold_returning_outboxes(awaits_stripes || is_replaying && !self.is_stalled(context));
+        if self.has_sources() {
+            admission.allow_gaps(self.defers_outboxes(context));
+            self.report_deferred_batches(context);
+        }
     }
 
     fn report_deferred_batches(&self, context: &mut Context) {
-        let are_deferred = self.sources.values().any(TailSource::has_deferred_batches);
+        let are_deferred = self.sources.values().any(|source| source.has_deferred_batches(context.now));
         if context.archive.salvager().has_deferred_batches != are_deferred {
             update_salvager(context, |salvager| salvager.has_deferred_batches = are_deferred);
         }
@@ -136,9 +161,6 @@ impl Salvage {
     }
 
     pub fn admit_planned_writes(&mut self, context: &mut Context, admission: &mut Admission) {
-        if self.has_loss_report && !std::mem::replace(&mut self.has_queued_start_write, true) {
-            admission.push_recovered(Source::Erasure, Vec::from_iter(Replay::create_start_write()));
-        }
         for write_id in std::mem::take(&mut admission.informed_outboxes.rejected_markers) {
             update_salvager(context, |salvager| salvager.cancel_write(write_id));
         }

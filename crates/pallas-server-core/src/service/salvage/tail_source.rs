@@ -1,6 +1,7 @@
 //! Reads the unsealed batches of another branch, and finds the positions that their writes had there.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use pallas_codec::entry::WritePosition;
 use pallas_wire::ids::{BatchPosition, LogPoint};
@@ -11,14 +12,18 @@ use pallas_wire::simulation::RareState;
 use pallas_wire::time::Instant;
 use pallas_wire::write::AdmittedWrite;
 
-use crate::archive::SalvagedWrite;
 use crate::context::Context;
 use crate::effect::Effect;
 use crate::membership::roster::Roster;
+use crate::salvage::SalvagedWrite;
 use crate::tail::{EncryptedBatch, ExtentReader, LogBuilder};
 
 /// Ranks the other writes of a batch after those of its chunks, whose number may be unknown.
 const SMALL_WRITE_OFFSET: u64 = 1 << 32;
+
+/// The batches after a missing one wait this long for it, and for the outboxes, which have no gaps. A new source also
+/// counts as pending for this long, while the holders and the local disk answer.
+const GAP_DELAY: Duration = Duration::from_secs(30);
 
 /// Consecutive extents of one branch.
 pub(super) struct Tail<'a> {
@@ -52,17 +57,28 @@ pub(super) fn list_tails(value: &RegisterValue) -> Vec<Tail<'_>> {
     tails
 }
 
+/// Lists each branch of which `value` has or had a source, with its lowest fork position.
+pub(crate) fn list_forks(value: &RegisterValue) -> Vec<Fork> {
+    let states = value.branches.iter().filter(|state| !state.is_base() || state.has_lost_stripes());
+    let tails = list_tails(value).into_iter().map(|tail| tail.fork);
+    let mut forks = Vec::from_iter(states.map(|state| value.find_fork(state)).chain(tails));
+    forks.sort_by_key(|fork| (fork.branch, fork.position));
+    forks.dedup_by_key(|fork| fork.branch);
+    forks
+}
+
 #[derive(Debug)]
 pub(super) struct TailSource {
     pub readers: Vec<ExtentReader>,
     pub fork: Fork,
-    pub start_time: Instant,
-    is_started: bool,
+    start_time: Instant,
+    /// The writes after a missing batch, and when they are due.
+    deferred_writes: Option<(Instant, Vec<SalvagedWrite>)>,
     batches: BatchSequence,
 }
 
 impl TailSource {
-    pub fn start(context: &mut Context, roster: &Roster, tail: Tail<'_>, start_time: Instant) -> Self {
+    pub fn start(context: &mut Context, roster: &Roster, tail: Tail<'_>) -> Self {
         let mut readers = Vec::from_iter(tail.extents.iter().cloned().map(ExtentReader::new));
         for reader in &mut readers {
             roster
@@ -72,22 +88,26 @@ impl TailSource {
         }
         context.emit_effect(Effect::LoadBatches);
         let batches = BatchSequence::new(tail.extents[0].start, tail.previous_position);
-        Self { readers, fork: tail.fork, start_time, is_started: false, batches }
+        Self { readers, fork: tail.fork, start_time: context.now, deferred_writes: None, batches }
     }
 
-    pub fn has_deferred_batches(&self) -> bool {
-        !self.is_started || self.readers.iter().any(ExtentReader::has_batches)
+    pub fn has_batches(&self) -> bool {
+        self.readers.iter().any(ExtentReader::has_batches)
+    }
+
+    pub fn has_deferred_batches(&self, now: Instant) -> bool {
+        now < self.start_time + GAP_DELAY || self.deferred_writes.is_some() || self.has_batches()
     }
 
     /// Returns the writes of newly decoded batches, and again those whose positions have become known. The sealed
     /// positions of `states` bound the unknown ones.
     pub fn take_writes(
         &mut self,
+        now: Instant,
         roster: &Roster,
         states: &[Branch],
         write_counts: &mut BTreeMap<ExtentId, usize>,
     ) -> Vec<SalvagedWrite> {
-        self.is_started = true;
         let mut writes = Vec::new();
         for reader in &mut self.readers {
             for batch in reader.take_batches_when_idle(roster) {
@@ -99,6 +119,13 @@ impl TailSource {
                 *write_counts.entry(reader.extent().id).or_default() +=
                     self.batches.add_batch(batch, max_position, &mut writes);
             }
+        }
+        for salvaged in Vec::from_iter(writes.extract_if(.., |salvaged| salvaged.positions.is_none())) {
+            self.deferred_writes.get_or_insert((now + GAP_DELAY, Vec::new())).1.push(salvaged);
+        }
+        if let Some((_, deferred)) = self.deferred_writes.take_if(|(due_time, _)| now >= *due_time && writes.is_empty())
+        {
+            writes = deferred;
         }
         writes
     }

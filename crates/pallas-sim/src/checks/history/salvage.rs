@@ -1,14 +1,14 @@
 //! What a salvage may add to a log, and what it must not replace (rules F5 and F8).
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use pallas_codec::entry::{LogEntry, Operation, RecordKey, WriteId, WritePosition};
 use pallas_model::record::LogReader;
-use pallas_server_core::archive::{derive_write_id, is_generated_by_salvage};
-use pallas_wire::collection::{RESOLVED_CONFLICT_COLLECTION, is_reserved_collection};
+use pallas_server_core::annotation::{derive_write_id, is_generated_by_salvage};
+use pallas_wire::collection::{ORIGIN_COLLECTION, is_reserved_collection};
 use pallas_wire::ids::BranchId;
 
-use super::{History, IssuedWrite, Obligation};
+use super::{History, IssuedWrite, Log, Obligation};
 use crate::checks::erasure::{ERASABLE_COLLECTION, is_erased};
 use crate::environment::Environment;
 use crate::violation::Check;
@@ -34,6 +34,29 @@ fn list_intact_entries<'a>(log: &'a [LogEntry], length: usize, key: &RecordKey) 
     log[..length].iter().filter(|entry| entry.key == *key && !is_erased(log, entry)).collect()
 }
 
+/// Returns the writes of apps to each record of `log`.
+fn map_write_ids(log: &[LogEntry]) -> BTreeMap<&RecordKey, BTreeSet<WriteId>> {
+    let mut ids = BTreeMap::<_, BTreeSet<_>>::new();
+    for entry in log
+        .iter()
+        .filter(|entry| !is_reserved_collection(&entry.key.collection) && !is_generated_by_salvage(entry.write_id))
+    {
+        ids.entry(&entry.key).or_default().insert(entry.write_id);
+    }
+    ids
+}
+
+/// Returns the writes whose exact position in `branch` the origins of `log` state.
+fn list_ranked_writes(log: &[LogEntry], branch: BranchId) -> BTreeSet<WriteId> {
+    let lists = log
+        .iter()
+        .filter(|entry| entry.key.collection == ORIGIN_COLLECTION && entry.key.id.starts_with(&format!("{branch}/")));
+    let lists = lists.filter_map(|entry| serde_json::from_slice::<serde_json::Value>(&entry.value).ok());
+    let origins = lists.flat_map(|list| list["origins"].as_array().cloned().unwrap_or_default());
+    let exact = origins.filter(|origin| origin[1]["rank"]["batch_offset"].is_null());
+    exact.filter_map(|origin| serde_json::from_value(origin[0]["write_id"].clone()).ok()).collect()
+}
+
 impl History {
     /// Treats `entry` as issued if salvage has logged it again under a derived id, after an erasure of its original.
     /// An edit may be logged again, without an effect, ahead of that erasure.
@@ -56,20 +79,6 @@ impl History {
             .insert(id, IssuedWrite { changes, predecessor: None, obligation: Obligation::Unaccepted, ..*write });
         let issued_at = self.erasures.issued_at.get(&original_id).copied();
         self.erasures.issued_at.extend(issued_at.map(|issued_at| (id, issued_at)));
-    }
-
-    /// Returns whether salvage may have generated the last entry of `branch`, which follows `offset` others of its write.
-    ///
-    /// Each salvage appends at most one change for each key of a write, and one for each change that overwrote a value.
-    pub(super) fn is_correction(&self, branch: BranchId, entry: &LogEntry, offset: usize) -> bool {
-        let Some(write) = self.writes.get(&entry.write_id) else { return is_generated_by_salvage(entry.write_id) };
-        let appended = self.logs[&branch].entries.iter().rev().take((offset + 1).saturating_sub(write.changes.len()));
-        let appended_count = appended.filter(|other| other.key == entry.key).count();
-        let change_count = write.changes.iter().filter(|change| change.key == entry.key).count();
-        let is_neutral_edit = (entry.operation, &entry.value[..]) == (Operation::Patch, b"{}");
-        change_count > 0
-            && (1..=(change_count + 1) * (self.logs.len() - 1)).contains(&appended_count)
-            && (is_neutral_edit || matches!(entry.operation, Operation::Put | Operation::Delete))
     }
 
     /// Requires that `entry`, the last of `branch`, is logged once, and has no value that is invented or erased.
@@ -102,13 +111,6 @@ impl History {
     /// It may replace those that a salvaged marker covers, which must then be erased.
     pub(super) fn check_corrected_records(&mut self, environment: &mut Environment, branch: BranchId, id: WriteId) {
         let (log, start_index) = (&self.logs[&branch].entries, self.logs[&branch].first_indexes[&id]);
-        let retries = log[start_index..].iter().filter(|entry| {
-            entry.key.collection == RESOLVED_CONFLICT_COLLECTION && entry.value.ends_with(br#""is_retry":true}"#)
-        });
-        let retried_keys = BTreeSet::from_iter(retries.filter_map(|resolution| {
-            let position = WritePosition(resolution.key.id.parse().ok()?);
-            log.iter().find(|entry| entry.position == position).map(|entry| &entry.key)
-        }));
         let changed = log[start_index..].iter().filter(|entry| entry.outcome.is_effective()).map(|entry| &entry.key);
         let mut replaced_positions = Vec::new();
         for key in BTreeSet::from_iter(changed.filter(|key| !is_reserved_collection(&key.collection))) {
@@ -121,27 +123,11 @@ impl History {
             let keeps_own_writes = |sources: &[&LogEntry]| {
                 let is_own =
                     |entry: &LogEntry| entry.outcome.is_effective() && self.is_own_write(branch, entry.write_id);
-                let (own, others): (Vec<&LogEntry>, _) = sources.iter().partition(|entry| is_own(entry));
-                let has_operation = |operation| own.iter().any(|entry| entry.operation == operation);
-                let is_replaced = has_operation(Operation::Put) || has_operation(Operation::Delete);
-                // An edit that knew of an erasure had no record to edit.
-                let is_erased_elsewhere = after.is_none()
-                    && self
-                        .erasures
-                        .marker_writes
-                        .iter()
-                        .any(|(&marker_id, erased)| erased == key && self.is_logged(branch, marker_id));
-                if own.is_empty() || before == after || !is_replaced && is_erased_elsewhere {
-                    true
-                } else if is_replaced || has_operation(Operation::Patch) {
-                    retried_keys.contains(key) && after.is_some()
-                } else {
-                    let own_sum = own.iter().filter_map(|entry| parse_number(&entry.value)).sum();
-                    let others = Vec::from_iter(
-                        others.into_iter().filter(|entry| entry.write_id != id || !is_generated_by_salvage(id)),
-                    );
-                    after.and_then(|after| after.checked_sub(own_sum)).is_some_and(|rest| is_derivable(&others, rest))
-                }
+                let own = Vec::from_iter(sources.iter().filter(|entry| is_own(entry)));
+                let is_replaced = own.iter().any(|entry| matches!(entry.operation, Operation::Put | Operation::Delete));
+                // An edit of an erased value is listed again as a conflict.
+                let is_listed_again = |entry: &&&LogEntry| self.is_logged(branch, derive_write_id(entry.write_id, key));
+                own.is_empty() || before == after || !is_replaced && own.iter().all(is_listed_again)
             };
             let (mut is_kept, mut replaced_put) = (keeps_own_writes(&sources), None);
             // Up to a later creation, the own writes lose their effect: also an informed edit has no record then.
@@ -165,11 +151,15 @@ impl History {
     /// Returns whether `entry` is an own write of `branch` that a later salvaged marker could have erased with its record.
     fn may_be_covered(&self, branch: BranchId, entry: &LogEntry) -> bool {
         let (log, is_own) = (self.get_entries(branch), |id| self.is_own_write(branch, id));
-        let is_salvaged_marker = |later: &LogEntry| {
-            self.erasures.marker_writes.get(&later.write_id) == Some(&entry.key) && !is_own(later.write_id)
+        // A purge precedes its marker.
+        let is_salvaged_marker = |(&id, key): (&WriteId, &RecordKey)| {
+            let index = self.logs[&branch].first_indexes.get(&id);
+            *key == entry.key
+                && self.is_logged_elsewhere(branch, id)
+                && index.is_none_or(|&index| index as u64 >= entry.position.0)
         };
         is_own(entry.write_id)
-            && log[entry.position.0 as usize..].iter().any(is_salvaged_marker)
+            && self.erasures.marker_writes.iter().any(is_salvaged_marker)
             && self.erasures.may_be_erased(log, entry, is_own)
     }
 
@@ -227,5 +217,53 @@ impl History {
         });
         let description = format_args!("the salvaged {id:?} replaces the newer {newer:?}");
         environment.require(Check::Rule("F5"), newer.is_none(), description);
+        let sources =
+            Vec::from_iter(self.logs.iter().filter(|&(&other, _)| other != branch && self.is_logged(other, id)));
+        let follows_entry = |other: &&LogEntry| {
+            let is_later =
+                |(_, source): &(_, &Log)| source.first_indexes.get(&other.write_id) > source.first_indexes.get(&id);
+            other.outcome.is_effective()
+                && !is_erased(log, other)
+                && !sources.is_empty()
+                && sources.iter().all(is_later)
+        };
+        let successor = log.iter().filter(|other| other.key == entry.key).find(follows_entry);
+        let description = format_args!("the salvaged {id:?} replaces its successor {successor:?}");
+        environment.require(Check::Rule("F5"), successor.is_none(), description);
+    }
+
+    /// Requires, after an adoption in `branch`, that each record has the value of another branch if both have the same
+    /// writes of it and of the records that batches link to it, and the positions of those writes are known (rule F8).
+    pub fn check_adoption(&self, environment: &mut Environment, branch: BranchId) {
+        let log = &self.logs[&branch].entries;
+        for (other_branch, other) in self.logs.iter().filter(|(other, _)| **other != branch) {
+            let shared_length =
+                log.iter().zip(&other.entries).take_while(|(own, other)| own.write_id == other.write_id).count();
+            let (ranked_ids, own_ids) = (list_ranked_writes(log, *other_branch), map_write_ids(log));
+            let mut keys = map_write_ids(&other.entries);
+            keys.retain(|key, ids| {
+                let is_ranked = |id: &WriteId| other.first_indexes[id] < shared_length || ranked_ids.contains(id);
+                own_ids.get(key) == Some(ids)
+                    && ids.iter().all(is_ranked)
+                    && !self.erasures.marker_writes.values().any(|erased| erased == *key)
+            });
+            let batches =
+                Vec::from_iter(other.entries[shared_length..].chunk_by(|left, right| left.write_id == right.write_id));
+            let count_keys = |batch: &[LogEntry], keys: &BTreeMap<_, _>| {
+                batch.iter().filter(|entry| keys.contains_key(&entry.key)).count()
+            };
+            while let Some(batch) = batches.iter().find(|batch| (1..batch.len()).contains(&count_keys(batch, &keys))) {
+                batch.iter().for_each(|entry| _ = keys.remove(&entry.key));
+            }
+            for key in keys.into_keys() {
+                let [actual, expected] = [log, &other.entries].map(|entries| {
+                    let Ok(state) = entries.read_key_state(key, WritePosition(u64::MAX));
+                    state.to_record().map(|record| record.value)
+                });
+                let description =
+                    format_args!("{} is {actual:?} after an adoption, and {expected:?} in its branch", key.id);
+                environment.require(Check::Rule("F8"), actual == expected, description);
+            }
+        }
     }
 }

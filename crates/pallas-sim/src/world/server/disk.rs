@@ -10,9 +10,10 @@ use pallas_model::execution::answer_from_log;
 use pallas_server_core::archive::memory_workspace::{MemoryFiles, MemoryWorkspace};
 use pallas_server_core::archive::worker::{WorkResult, run_work};
 use pallas_server_core::archive::{
-    ArchiveEffect, ArchiveEvent, JobId, QueryFailure, RestorePolicy, Work, WorkError, WorkOutput, Workspace,
+    ArchiveEffect, ArchiveEvent, JobId, RestorePolicy, Work, WorkError, WorkOutput, Workspace,
 };
 use pallas_server_core::local_copy::{LocalValue, list_retained_stripes};
+use pallas_server_core::salvage::QueryFailure;
 use pallas_server_core::{Effect, Event, GenesisState, StoreEffect, run_store_effect};
 use pallas_wire::ids::{BatchPosition, BranchId, Epoch};
 use rand::Rng;

@@ -6,7 +6,7 @@ use pallas_wire::erasure::{BranchPosition, InformedWrites};
 
 use super::identities::revoke_key;
 use super::{force_recovery, split_devices};
-use crate::archive::{Replay, create_annotation_write};
+use crate::annotation::create_annotation_write;
 use crate::server::tests::cluster::Cluster;
 
 #[test]
@@ -34,9 +34,8 @@ fn the_list_of_informed_writes_is_logged_before_their_device_may_offer_them() {
         cluster.wait_until_saved(device, &write);
     }
 
-    let [start_id, list_id] =
-        [Replay::create_start_write(), create_annotation_write(&[informed])].map(|list| list.unwrap().write.id);
-    assert_eq!(cluster.get_log(spare), [sealed.id, start_id, list_id, write.id]);
+    let list_id = create_annotation_write(&[shared, informed]).unwrap().write.id;
+    assert_eq!(cluster.get_log(spare), [sealed.id, list_id, write.id]);
 }
 
 fn is_salvage_pending(cluster: &mut Cluster, device: usize) -> bool {

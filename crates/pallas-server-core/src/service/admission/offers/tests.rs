@@ -13,6 +13,7 @@ use pallas_wire::untagged_producers::UntaggedProducers;
 use pallas_wire::write::Change;
 
 use super::*;
+use crate::annotation::create_closing_write;
 use crate::service::allowance::Allowance;
 use crate::service::legacy_devices::convert_offer;
 
@@ -48,6 +49,7 @@ impl Site {
     }
 
     fn log_batches(&mut self, batch_count: usize) {
+        self.admission.hold_returning_outboxes(false);
         for _ in 0..batch_count {
             let selection = self.admission.select_batch(10, true, Allowance::create_unlimited());
             let writes = [selection.chunked_writes, selection.writes].concat();
@@ -254,5 +256,31 @@ fn the_limits_of_a_write_are_exact() {
         let key = RecordKey { collection: "stock".into(), id: "a".repeat(id_size) };
         let changes = vec![Change::new(key, Operation::Put, vec![0; value_size]); change_count];
         assert_eq!(is_within_limits(&Write { changes, ..create_put(create_producer(1), 0) }), expected);
+    }
+}
+
+#[test]
+fn a_write_of_another_branch_waits_for_its_salvage_and_is_a_conflict_once_that_branch_is_closed() {
+    for (is_legacy, is_closed) in [(false, false), (false, true), (true, false), (true, true)] {
+        let (mut site, write) = (Site::new(FormatLevel::V0_4), create_put(create_producer(1), 0));
+        site.admission
+            .push_recovered(Source::Erasure, Vec::from_iter(is_closed.then(|| create_closing_write(OTHER_BRANCH))));
+        site.log_batches(1);
+        if is_legacy {
+            site.admission.returning_outboxes.start_legacy_backlog(ConnectionId(1), OTHER_BRANCH);
+            site.offer_legacy_write(1, write.clone());
+        } else {
+            let context = WriteContext { branch: OTHER_BRANCH, ..WriteContext::default() };
+            site.offer_envelope(1, Envelope::new(context, write.clone())).unwrap();
+        }
+
+        for _ in 0..2 {
+            let selection = site.admission.select_batch(10, true, Allowance::create_unlimited());
+            assert!(selection.writes.iter().all(|admitted| admitted.write.id != write.id));
+        }
+        site.log_batches(2);
+
+        let expected_outcome = if is_closed { Outcome::Conflict } else { Outcome::Applied };
+        assert_eq!((site.log.last().unwrap().write_id, site.get_last_outcome()), (write.id, expected_outcome));
     }
 }

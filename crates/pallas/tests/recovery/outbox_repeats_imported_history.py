@@ -1,0 +1,30 @@
+"""A history is imported only into a closed branch, whose outboxes then list their writes and repeat no increment."""
+
+from support import Site, check_equal, kill_nodes, list_conflict_ids, poll_value, require_equal
+
+with Site() as site:
+    primary, (author, *_) = site.start_primary_and_devices(7)
+    history_path = site.root / "history.ndjson"
+    author.save_write("PUT", "stock/gauze", {"count": 100})
+    site.run_command("backup", "--data-dir", primary.data_directory, "--output", site.root / "backup")
+    author.save_write("POST", "stock/gauze/increment", {"count": -30})
+    site.run_command("export", "--data-dir", primary.data_directory, "--history", "--output", history_path)
+    author.save_write("PUT", "notes/last", {"number": 1})
+    kill_nodes(*site.nodes)
+
+    spare = site.create_server("spare")
+    spare.command += ["--seed-dir", str(site.root / "backup")]
+    spare.start()
+    reader, *_ = site.start_devices(7, "new")
+    require_equal("state of the spare", "serving", site.recover_server(spare))
+    refusal = site.capture_command("import", "--data-dir", spare.data_directory, history_path)
+    require_equal("the import names `restore close`", (1, True), (refusal.returncode, "restore close" in refusal.stderr))
+    close_command = ["restore", "close", "--data-dir", spare.data_directory]
+    require_equal("exit code of close", 0, poll_value(lambda: site.capture_command(*close_command).returncode, 0, 90))
+    site.run_command("import", "--data-dir", spare.data_directory, history_path)
+    require_equal("stock after the import", {"count": 70}, reader.read_confirmed("stock/gauze"))
+
+    author.start()
+    is_listed = poll_value(lambda: "last" in list_conflict_ids(reader), True, 90)
+    require_equal("the last write of the outbox is listed", True, is_listed)
+    check_equal("stock after the author's return", {"count": 70}, reader.read_confirmed("stock/gauze"))
