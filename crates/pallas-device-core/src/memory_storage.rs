@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 
-use crate::storage::{Storage, StorageError, Table};
+use crate::storage::{SLICE_ROW_COUNT, Storage, StorageError, Table};
 
 /// Every write takes effect at once. Clone the store to take a snapshot or to emulate a transaction.
 #[derive(Clone, Debug, Default)]
@@ -24,6 +24,8 @@ pub struct MemoryStorage {
     pub directory_id: u128,
     pub is_limited_by_disk: bool,
     pub has_lost_rows: bool,
+    /// Replaces the default of [`Storage::get_slice_row_count`].
+    pub slice_row_count: Option<usize>,
     #[cfg(test)]
     pub outbox_read_count: std::cell::Cell<usize>,
     #[cfg(test)]
@@ -83,6 +85,14 @@ impl Storage for MemoryStorage {
 
     fn sync_superseding_changes(&mut self) {
         self.needs_fsync |= self.has_superseding_change;
+    }
+
+    fn measure_table(&self, table: Table) -> u64 {
+        self.sum_value_bytes(table)
+    }
+
+    fn get_slice_row_count(&self) -> usize {
+        self.slice_row_count.unwrap_or(SLICE_ROW_COUNT)
     }
 
     fn has_lost_rows(&self) -> bool {

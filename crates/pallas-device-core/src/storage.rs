@@ -10,6 +10,9 @@ use pallas_codec::versioned::DecodeError;
 /// The row of [`Table::ClientState`] with the bounds of the outbox. Each write within them is delivered or reported lost.
 pub const OUTBOX_HEAD_KEY: &[u8] = b"outbox";
 
+/// Reading and indexing this many small rows takes about 10 ms.
+pub const SLICE_ROW_COUNT: usize = 1000;
+
 /// A key space of the device store. Stored keys start with the discriminant, so a new table goes last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Table {
@@ -127,6 +130,14 @@ pub trait Storage {
     /// Returns how much of [`Storage::available_bytes`] this row takes.
     fn measure_row(&self, _table: Table, _key: &[u8], value: &[u8]) -> u64 {
         value.len() as u64
+    }
+
+    /// Returns the sum of [`Storage::measure_row`] over `table`.
+    fn measure_table(&self, table: Table) -> u64;
+
+    /// Returns how many rows a long job may read in one transaction.
+    fn get_slice_row_count(&self) -> usize {
+        SLICE_ROW_COUNT
     }
 
     /// Returns whether this opening of the store has emptied the tables that [must be complete](Table::must_be_complete).

@@ -1,18 +1,19 @@
 //! Bounds the work of one transaction, so that a long job never delays a vote or a write.
 
-/// Reading and indexing this many small rows takes about 10 ms.
-const SLICE_ROW_COUNT: usize = 1000;
+use crate::storage::Storage;
 
 /// A row counts once more for each such part of its size.
 const BYTES_PER_ROW: usize = 2 << 10;
+
+const READS_PER_STORED_ROW: usize = 4;
 
 pub(crate) struct WorkBudget {
     row_count: usize,
 }
 
 impl WorkBudget {
-    pub fn create_slice() -> Self {
-        Self { row_count: SLICE_ROW_COUNT }
+    pub fn create_slice(storage: &dyn Storage) -> Self {
+        Self { row_count: storage.get_slice_row_count() }
     }
 
     /// Suffices only to find out that no work is left.
@@ -26,6 +27,11 @@ impl WorkBudget {
 
     pub fn is_spent(&self) -> bool {
         self.row_count == 0
+    }
+
+    /// Storing a row, with the evictions for it, takes as long as several reads.
+    pub fn record_stored_row(&mut self, byte_count: usize) {
+        (0..READS_PER_STORED_ROW).for_each(|_| self.record_row(byte_count));
     }
 
     pub fn record_row(&mut self, byte_count: usize) {

@@ -215,6 +215,10 @@ impl<D: Disk> Storage for LogStorage<D> {
         self.is_fsync_requested |= self.has_superseding_change;
     }
 
+    fn measure_table(&self, table: Table) -> u64 {
+        self.table_bytes[table as usize]
+    }
+
     fn has_lost_rows(&self) -> bool {
         self.get_statistics().has_lost_rows
     }

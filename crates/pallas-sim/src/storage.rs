@@ -218,6 +218,10 @@ impl Storage for SimulatedStorage {
         self.log.sync_superseding_changes();
     }
 
+    fn measure_table(&self, table: Table) -> u64 {
+        self.value_bytes[table as usize]
+    }
+
     fn has_lost_rows(&self) -> bool {
         self.log.has_lost_rows()
     }

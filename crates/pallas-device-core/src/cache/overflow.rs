@@ -97,7 +97,7 @@ impl Cache {
                 byte_count += self.measure_entry(storage, &row);
             }
         }
-        let evictable_bytes = evictable_bytes.map_or_else(|| self.sum_evictable_bytes(storage), Ok)?;
+        let evictable_bytes = evictable_bytes.unwrap_or_else(|| storage.measure_table(Table::Cache));
         let fits = byte_count.saturating_sub(evictable_bytes) <= storage.available_bytes(Table::Subscribed);
         if !fits && outgrown.is_none() && may_displace {
             outgrown = self.find_outgrown_subscription(storage, slot)?;
@@ -141,7 +141,7 @@ impl Cache {
                 self.measure_entry(storage, &CacheEntry { subscription_mask: u64::MAX, marks, ..entry.clone() });
         }
         let excess_bytes = byte_count.saturating_sub(storage.available_bytes(Table::Subscribed));
-        Ok(excess_bytes == 0 || excess_bytes <= self.sum_evictable_bytes(storage)?)
+        Ok(excess_bytes <= storage.measure_table(Table::Cache))
     }
 
     /// Makes space for the subscription in `slot` by stopping a larger one that lacks space too, if there is one.
@@ -210,15 +210,6 @@ impl Cache {
             Ok(())
         })?;
         Ok(sizes)
-    }
-
-    fn sum_evictable_bytes(&mut self, storage: &mut dyn Storage) -> Result<u64, StorageError> {
-        let mut byte_count = 0;
-        self.visit_entries(storage, Table::Cache, |cache, storage, entry| {
-            byte_count += cache.measure_entry(storage, &entry);
-            Ok(())
-        })?;
-        Ok(byte_count)
     }
 
     fn measure_entry(&self, storage: &dyn Storage, entry: &CacheEntry) -> u64 {

@@ -67,7 +67,7 @@ impl Cache {
             }
             for row_key in row_keys {
                 if row_key.len() == ROW_KEY_BYTES {
-                    budget.record_row(self.scan_row(storage, &row_key, builds_index)?);
+                    self.scan_row(storage, &row_key, builds_index, budget)?;
                 }
                 if let Some(scan) = &mut self.scan {
                     scan.next_key = [&row_key[..], &[0]].concat();
@@ -80,19 +80,20 @@ impl Cache {
         Ok(())
     }
 
-    /// Returns the size of the row's value.
     fn scan_row(
         &mut self,
         storage: &mut dyn Storage,
         row_key: &[u8],
         builds_index: bool,
-    ) -> Result<usize, StorageError> {
+        budget: &mut WorkBudget,
+    ) -> Result<(), StorageError> {
         // Unlike `load_row_entry`, this keeps the bits of ended subscriptions.
         let entry = match load_entry_row(storage, Table::Subscribed, row_key)? {
             None => self.load_row_entry(storage, row_key)?,
             entry => entry,
         };
-        let Some(entry) = entry else { return Ok(0) };
+        let Some(entry) = entry else { return Ok(()) };
+        budget.record_row(entry.get_value_size());
         if let Some(row_index) = self.row_index.as_mut().filter(|_| builds_index) {
             row_index.insert_entry(&entry);
         }
@@ -100,8 +101,9 @@ impl Cache {
             self.record_stored_mask(entry.subscription_mask);
         } else if entry.subscription_mask != 0 {
             self.store_entry(storage, &entry, CacheEntry { subscription_mask: 0, ..entry.clone() })?;
+            budget.record_stored_row(entry.get_value_size());
         }
-        Ok(entry.get_value_size())
+        Ok(())
     }
 
     pub(super) fn record_stored_mask(&mut self, mask: u64) {

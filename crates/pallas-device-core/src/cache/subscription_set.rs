@@ -272,7 +272,8 @@ impl Cache {
         if state.is_some_and(|(selector, _)| selector.index().is_none()) {
             self.store_inferred_states(storage)?;
         }
-        self.start_release(storage, slot, WorkBudget::create_slice())
+        let budget = WorkBudget::create_slice(storage);
+        self.start_release(storage, slot, budget)
     }
 
     /// Makes a subscription hold the cached records that are newer than its first page, at `position`.

@@ -13,8 +13,11 @@ impl Client {
     pub fn start_read(&mut self, now: Instant, storage: &mut dyn Storage, read: Read) -> Result<ReadId, StorageError> {
         let read_id = self.reads.allocate_id();
         // While other reads wait, the transaction's one slice is theirs.
-        let mut budget =
-            if self.unprepared_reads.is_empty() { WorkBudget::create_slice() } else { WorkBudget::create_probe() };
+        let mut budget = if self.unprepared_reads.is_empty() {
+            WorkBudget::create_slice(storage)
+        } else {
+            WorkBudget::create_probe()
+        };
         if self.prepare_read(storage, &read, &mut budget)? {
             self.start_prepared_read(now, storage, read_id, read)?;
         } else {
@@ -29,7 +32,7 @@ impl Client {
         now: Instant,
         storage: &mut dyn Storage,
     ) -> Result<bool, StorageError> {
-        let mut budget = WorkBudget::create_slice();
+        let mut budget = WorkBudget::create_slice(storage);
         while let Some((read_id, read)) = self.unprepared_reads.pop_front() {
             if !self.prepare_read(storage, &read, &mut budget)? {
                 self.unprepared_reads.push_front((read_id, read));

@@ -1,5 +1,6 @@
 //! A write's way into and out of the outbox.
 
+use itertools::Either;
 use pallas_codec::entry::{RecordKey, WriteId, WritePosition};
 use pallas_model::record::validate_change;
 use pallas_wire::attachment::is_progress_key;
@@ -211,8 +212,15 @@ impl Client {
             WriteFilter::Pending => self.outbox.pending_indexes(),
             WriteFilter::Rejected => self.outbox.receipt_indexes(),
         };
-        let (mut items, mut byte_count) = (Vec::new(), 0);
-        for index in after.map_or(0, |after| after.saturating_add(1)).max(indexes.start)..indexes.end {
+        let start_index = after.map_or(0, |after| after.saturating_add(1)).clamp(indexes.start, indexes.end);
+        let indexes = match filter {
+            WriteFilter::Pending => Either::Left(start_index..indexes.end),
+            WriteFilter::Rejected => {
+                Either::Right(self.outbox.rejected_indexes.range(start_index..indexes.end).copied())
+            }
+        };
+        let (mut items, mut byte_count, mut change_count) = (Vec::new(), 0, 0);
+        for index in indexes {
             let receipt = match filter {
                 WriteFilter::Pending => None,
                 WriteFilter::Rejected => match self.find_receipt(storage, index)? {
@@ -220,11 +228,12 @@ impl Client {
                     _ => continue,
                 },
             };
-            if is_page_full(items.len(), byte_count, limit) {
+            if is_page_full(items.len(), byte_count, limit) || change_count >= MAX_BATCH_CHANGES {
                 return Ok(Page { items, next: Some(index - 1) });
             }
             let write = self.outbox.read_write(storage, index)?;
             byte_count += write.size_bytes();
+            change_count += write.changes.len();
             items.push(WriteSummary { write, receipt });
         }
         Ok(Page { items, next: None })

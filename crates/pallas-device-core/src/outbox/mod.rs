@@ -13,7 +13,7 @@ mod split_batches;
 mod term_index;
 
 use std::cell::RefCell;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 
 use pallas_codec::entry::{Operation, Outcome, ProducerId, WriteId, WritePosition};
@@ -106,6 +106,8 @@ pub(super) struct Outbox {
     split_batches: RefCell<SplitBatches>,
     /// The results of the saved writes, which are a prefix of the outbox.
     saved_results: VecDeque<(WritePosition, Outcome)>,
+    /// Includes each write of [`Self::receipt_indexes`] whose receipt says that it had no effect.
+    pub rejected_indexes: BTreeSet<u64>,
     /// The sizes of the bulk writes, by index.
     bulk_sizes: BTreeMap<u64, u64>,
     /// The number of entries that were unreadable when the outbox was loaded.
@@ -237,6 +239,7 @@ impl Outbox {
         }
         self.saved_results.truncate((index - self.head.first_index) as usize);
         self.saved_results.push_back((receipt.position, receipt.outcome));
+        self.index_receipt(index, receipt);
         // Without the receipt, the overlay may predict another outcome.
         storage.mark_superseding_change();
         store_receipt_row(storage, index, &ReceiptRow { generation: self.head.generation, receipt, key_digests: None })
@@ -259,6 +262,7 @@ impl Outbox {
         storage.delete(Table::Outbox, &index.to_be_bytes())?;
         if let Some(expired_index) = index.checked_sub(RETAINED_RECEIPT_COUNT) {
             storage.delete(Table::Receipts, &expired_index.to_be_bytes())?;
+            self.rejected_indexes.remove(&expired_index);
         }
         if let Some(receipt) = self.get_receipt(index) {
             // A write that has become unreadable may have changed any record.
@@ -270,6 +274,10 @@ impl Outbox {
         self.bulk_sizes.remove(&index);
         self.head.first_index += 1;
         self.store_head(storage)
+    }
+
+    fn index_receipt(&mut self, index: u64, receipt: Receipt) {
+        self.rejected_indexes.extend((!receipt.outcome.is_effective()).then_some(index));
     }
 
     fn index_write(&mut self, index: u64, write: &Write) {

@@ -135,12 +135,14 @@ impl Outbox {
         for index in self.head.first_index.saturating_sub(RETAINED_RECEIPT_COUNT)..self.head.first_index {
             if let Some(receipt) = self.load_receipt(storage, index)? {
                 self.producers.insert(index, receipt.write_id);
+                self.index_receipt(index, receipt);
             }
         }
         for index in self.indexes() {
             match self.load_receipt(storage, index)? {
                 Some(receipt) if receipt.write_id == self.get_write_id(index) => {
                     self.saved_results.push_back((receipt.position, receipt.outcome));
+                    self.index_receipt(index, receipt);
                 }
                 _ => break,
             }

@@ -9,10 +9,11 @@ use pallas_wire::query::{Query, Selection};
 use pallas_wire::write::{Change, Write};
 use serde_json::json;
 
-use super::fixture::{COLLECTION, Fixture, create_change};
+use super::erasure::{announce_erasures, erase_record};
+use super::fixture::{COLLECTION, Fixture, convert_to_json, create_change};
 use super::subscriptions::subscribe_to_prefix;
 use crate::storage::Table;
-use crate::{Consistency, ReadValue};
+use crate::{Consistency, PartialPages, Read, ReadValue, WriteFilter};
 
 const PAGE_LIMIT: u32 = 10;
 
@@ -96,14 +97,14 @@ fn a_page_decodes_each_batch_once() {
         let changes = (0..10_000).map(|number| create_change(&create_id(number), operation, json!({"count": 1})));
         fixture.submit_changes(changes.collect()).unwrap();
     }
-    let mut read = crate::Read::new(list_queries()[0].clone(), Consistency::Available);
-    read.partial_pages = crate::PartialPages::Allowed;
+    let mut read = Read::new(list_queries()[0].clone(), Consistency::Available);
+    read.partial_pages = PartialPages::Allowed;
     fixture.disconnect();
     fixture.storage.outbox_read_count.take();
 
     let read_id = fixture.client.start_read(fixture.now, &mut fixture.storage, read).unwrap();
 
-    let records = super::fixture::convert_to_json(fixture.find_result(read_id).unwrap().unwrap());
+    let records = convert_to_json(fixture.find_result(read_id).unwrap().unwrap());
     assert_eq!(records[PAGE_LIMIT as usize - 1], json!([create_id(9), {"count": BATCH_COUNT}]));
     assert_eq!(fixture.storage.outbox_read_count.get(), BATCH_COUNT);
 }
@@ -159,4 +160,35 @@ fn a_restart_during_the_end_of_a_subscription_frees_its_records() {
 
     assert!(fixture.storage.sum_value_bytes(Table::Subscribed) < 1000);
     assert_eq!(fixture.read_record(&create_id(2999)), Ok(json!({"name": create_id(2999)})));
+}
+
+#[test]
+fn a_list_of_rejected_writes_reads_no_other_receipt() {
+    let mut fixture = Fixture::create_online();
+    let rejected_id = fixture.submit_write("missing", Patch, json!({}));
+    (0..200).for_each(|number| _ = fixture.submit_write(&create_id(number), Put, json!({})));
+    fixture.exchange_messages();
+    fixture.seal_log();
+    for _ in 0..2 {
+        fixture.storage.read_count.take();
+        let page = fixture.client.list_writes(&fixture.storage, WriteFilter::Rejected, None, 100).unwrap();
+        assert_eq!(Vec::from_iter(page.items.iter().map(|item| item.write.id)), [rejected_id]);
+        assert!(fixture.storage.read_count.get() < 5);
+        fixture.restart();
+    }
+}
+
+#[test]
+fn a_marker_reads_only_the_records_that_it_names() {
+    let mut fixture = create_large_subscriber(3000);
+    measure_transactions(&mut fixture, |_| ());
+    fixture.storage.read_count.take();
+
+    fixture.connect();
+    erase_record(&mut fixture, &create_id(7));
+    announce_erasures(&mut fixture);
+    fixture.exchange_messages();
+
+    assert!(fixture.storage.read_count.get() < 100, "{} rows", fixture.storage.read_count.get());
+    assert_eq!(fixture.read_record(&create_id(7)), Ok(json!(null)));
 }

@@ -54,12 +54,12 @@ fn a_device_confirms_a_marker_only_after_its_notice() {
     assert_eq!(ask_position(&mut fixture), Some(7));
 }
 
-fn erase_record(fixture: &mut Fixture, id: &str) {
+pub fn erase_record(fixture: &mut Fixture, id: &str) {
     let changes = ErasureMarker::create_changes(id.into(), ErasureReason::Record, &[create_key(id)]);
     changes.into_iter().for_each(|change| fixture.server.save_change(change));
 }
 
-fn announce_erasures(fixture: &mut Fixture) {
+pub fn announce_erasures(fixture: &mut Fixture) {
     fixture.notice.erased_position = fixture.server.get_position();
     fixture.send_notice();
 }

@@ -9,6 +9,9 @@ use pallas_wire::query::{ChangeFilter, Conflict, Page, Query, QueryError, SortOr
 use super::{ChangeCursor, Device, STORAGE_TIMEOUT, create_key};
 use crate::runtime::Command;
 
+/// The device stores each record of a page and its read version in one transaction, which delays its writes and votes.
+const MAX_RECORD_PAGE_ITEMS: u32 = 2000;
+
 /// A page may be short or empty and still have a `next`.
 pub type RecordPage = Page<RecordView, String>;
 pub type ConflictPage = Page<Conflict, WritePosition>;
@@ -151,9 +154,12 @@ impl Device {
 
     pub(super) async fn read_records(
         &self,
-        query: Query,
+        mut query: Query,
         options: ListOptions,
     ) -> Result<Answer<RecordPage>, ClientError> {
+        if let Query::List { limit, .. } | Query::Index { limit, .. } = &mut query {
+            *limit = MAX_RECORD_PAGE_ITEMS.min(*limit);
+        }
         let partial_pages = match &query {
             _ if options.allow_partial => PartialPages::Allowed,
             // No subscription holds attachments, and those that an app added offline must be listed.

@@ -204,6 +204,10 @@ impl Storage for Store {
         measure_row(table, key, self.files.codec.encode_value(table, value).len())
     }
 
+    fn measure_table(&self, table: Table) -> u64 {
+        self.log.measure_table(table)
+    }
+
     fn has_lost_rows(&self) -> bool {
         self.log.has_lost_rows()
     }

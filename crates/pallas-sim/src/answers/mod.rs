@@ -64,7 +64,8 @@ struct Simulation {
 }
 
 /// Runs `seed` five times. In the second run the server's pages are short, so that a subscription loads in several steps.
-/// The next two have the rules of format level 4, and in the third each restart is a power loss. The last has level 5.
+/// The next two have the rules of format level 4, and in the third each restart is a power loss. The last has level 5,
+/// and the client indexes and releases only a few rows in each transaction.
 pub(crate) fn check_answers(seed: u64, is_tracing: bool) -> Result<(), Violation> {
     run_simulation(seed, u32::MAX, FormatLevel::V0_3, false, is_tracing)?;
     run_simulation(seed, 1 + (seed % 3) as u32, FormatLevel::V0_3, false, is_tracing)?;
@@ -82,6 +83,7 @@ fn run_simulation(
 ) -> Result<(), Violation> {
     let (mut rng, mut storage) = (ChaCha8Rng::seed_from_u64(seed), MemoryStorage::default());
     storage.cache_capacity_bytes = choose_value(&mut rng, &[None, None, Some(150), Some(300)]);
+    storage.slice_row_count = (format_level >= FormatLevel::V0_5).then_some(1 + (seed % 3) as usize);
     let mut simulation = Simulation {
         client: load_client(&mut storage, &mut rng),
         rng,
