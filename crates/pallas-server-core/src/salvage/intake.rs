@@ -61,6 +61,9 @@ impl Replay {
         for salvaged in writes.iter_mut() {
             let receipt = find_receipt(run_query, salvaged.original_id)?;
             self.align_positions(salvaged, receipt);
+            if let Some(receipt) = receipt.filter(|receipt| receipt.position <= self.fork.position) {
+                copy_sealed_outcome(run_query, salvaged, receipt)?;
+            }
             receipts.push(receipt);
         }
         for (salvaged, &receipt) in writes.iter().zip(&receipts) {
@@ -226,6 +229,19 @@ impl Replay {
         }
         Ok(parts)
     }
+}
+
+/// Makes `salvaged` a sealed write with the outcome of `receipt`, if a lost stripe has taken a part of its shared entries.
+fn copy_sealed_outcome(run_query: QueryRunner<'_>, salvaged: &mut SalvagedWrite, receipt: Receipt) -> QueryResult<()> {
+    let change_count = salvaged.origins.len();
+    if salvaged.is_unsealed()
+        && change_count > 1
+        && read_logged_entries(run_query, receipt.write_id)?.len() < change_count
+    {
+        let outcome = if receipt.outcome.is_effective() { Outcome::Applied } else { receipt.outcome };
+        salvaged.origins.iter_mut().for_each(|origin| (origin.outcome, origin.conditions) = (outcome, None));
+    }
+    Ok(())
 }
 
 /// Returns whether `logged`, the entries of the write of `part` for its key, lack a change or a value of `part`.

@@ -14,7 +14,7 @@ use serde_json::json;
 
 use super::{adopt_branch, read_stripes, salvage_source};
 use crate::annotation::create_closing_write;
-use crate::erasure::test_log::{TestLog, create_key};
+use crate::erasure::test_log::{TestLog, create_key, create_photo_changes};
 use crate::salvage::history::create_resolution_key;
 use crate::salvage::{AdoptionOptions, AdoptionReport, Replay, SalvagedWrite};
 
@@ -590,4 +590,16 @@ fn a_salvage_that_release_0_4_has_started_continues() {
 
     site.assert_log_matches_branch();
     assert_eq!(site.adopt_branch(), AdoptionReport::default());
+}
+
+#[test]
+fn a_batch_supplies_the_part_of_its_write_that_a_lost_stripe_has_taken() {
+    let mut site = Site::with_count(0);
+    let batch = site.save_in_branch("ana", create_photo_changes("scan").into());
+    let mut site = Site::new(site.branch);
+    site.log.entries.remove(1);
+
+    site.salvage_source(vec![batch]);
+
+    assert!(site.log.has_photo("scan"));
 }
