@@ -45,8 +45,8 @@ struct Simulation {
     rng: ChaCha8Rng,
     now: Instant,
     is_tracing: bool,
-    /// Whether the app makes some puts conditional on the versions that it was shown.
-    has_preconditions: bool,
+    /// Whether the app writes back records that it has read, and submits batches that are bound to conflict.
+    has_forms: bool,
     max_page_items: u32,
     client: Client,
     storage: MemoryStorage,
@@ -89,7 +89,7 @@ fn run_simulation(
         rng,
         now: Instant::default(),
         is_tracing,
-        has_preconditions: format_level >= FormatLevel::V0_5,
+        has_forms: format_level >= FormatLevel::V0_5,
         max_page_items,
         synced_storage: has_power_losses.then(|| storage.clone()),
         format_level,
@@ -165,10 +165,28 @@ impl Simulation {
     }
 
     fn submit_own_write(&mut self) -> Result<(), Failure> {
-        let mut changes = workload::generate_changes(&mut self.rng);
-        if self.has_preconditions && self.oracle.own_writes.len().is_multiple_of(2) {
-            self.outcomes.add_precondition(&mut changes);
-        }
+        let changes = if self.has_forms && self.rng.random_bool(0.3) {
+            workload::generate_rejected_batch(&mut self.rng)
+        } else {
+            workload::generate_changes(&mut self.rng)
+        };
+        self.submit_changes(changes)
+    }
+
+    /// Sometimes puts a record of `value` on the condition of the version that it shows, as a form does.
+    fn submit_form(&mut self, value: &ReadValue) -> Result<(), Failure> {
+        let record = match value {
+            ReadValue::Record(record) => record.as_ref(),
+            ReadValue::Records(page) => page.items.first(),
+            _ => None,
+        };
+        let Some(record) = record.filter(|_| self.has_forms && self.rng.random_bool(0.2)) else { return Ok(()) };
+        let change = Change::new(workload::create_key(&record.id), Operation::Put, record.value.clone());
+        self.submit_changes(vec![Change { if_version: Some(record.version.unwrap_or_default()), ..change }])?;
+        self.finish_transaction()
+    }
+
+    fn submit_changes(&mut self, changes: Vec<Change>) -> Result<(), Failure> {
         let request = WriteRequest { changes: changes.clone(), ..WriteRequest::default() };
         let write_id = self.client.submit_write(&mut self.storage, request)?;
         self.print_trace(format_args!("the app writes {write_id}: {changes:?}"));
@@ -236,6 +254,7 @@ impl Simulation {
         self.print_trace(format_args!("the answers so far need positions {:?}", self.oracle.min_lengths));
         self.outcomes.record_answer(&read.query, &output.value);
         self.client.record_read(&mut self.storage, &output.shown_versions)?;
+        self.submit_form(&output.value)?;
         if let ReadValue::Records(Page { next: Some(next), .. }) = output.value {
             self.start_read(workload::continue_read(read, next)?)?;
             if self.synced_storage.is_some() {

@@ -16,7 +16,7 @@ const MEMBERS: [&str; 2] = ["ward", "note"];
 pub struct Outcomes {
     /// The version in the latest answer for each record, unless that found no record.
     shown_versions: BTreeMap<String, Option<WritePosition>>,
-    /// The id, name and value of each member that an answer has had.
+    /// The id, name and value of each member that an answer or an own write has had.
     shown_members: BTreeSet<(String, &'static str, String)>,
     /// For each write, the versions that its app had been shown of its records.
     read_versions: BTreeMap<(WriteId, String), WritePosition>,
@@ -44,17 +44,10 @@ impl Outcomes {
         self.shown_versions.clear();
     }
 
-    /// Makes a single `put` conditional on the version that the app was last shown, if there is one.
-    pub fn add_precondition(&self, changes: &mut [Change]) {
-        if let [change @ Change { operation: Operation::Put, .. }] = changes
-            && let Some(version) = self.shown_versions.get(&change.key.id)
-        {
-            change.if_version = Some(version.unwrap_or_default());
-        }
-    }
-
     /// Only the first change of a record can replace what the other device wrote.
     pub fn record_write(&mut self, write_id: WriteId, changes: &[Change]) {
+        let values = changes.iter().filter(|change| !change.value.is_empty());
+        self.shown_members.extend(values.flat_map(|change| list_members(&change.key.id, &change.value)));
         let mut keys = BTreeSet::new();
         for change in changes.iter().filter(|change| keys.insert(&change.key)) {
             let Some(&Some(version)) = self.shown_versions.get(&change.key.id) else { continue };
@@ -88,8 +81,7 @@ impl Outcomes {
         if let Some(version) = self.read_versions.get(&key).filter(|&&version| version < previous.position) {
             return Err(format!("{put:?} follows a read of {version:?}, and replaces {previous:?}"));
         }
-        let replaced =
-            replaced.filter(|_| self.conditional_changes.contains(&key) && previous.operation == Operation::Put);
+        let replaced = replaced.filter(|_| self.conditional_changes.contains(&key));
         let members = replaced.map(|value| list_members(&put.key.id, value)).unwrap_or_default();
         match members.into_iter().find(|member| !self.shown_members.contains(member)) {
             Some(member) => Err(format!("the conditional {put:?} replaces {member:?}, which no answer has shown")),

@@ -30,6 +30,12 @@ pub fn generate_changes(rng: &mut impl Rng) -> Vec<Change> {
     (0..choose_value(rng, &[1, 1, 1, 2])).map(|_| generate_change(rng)).collect()
 }
 
+/// Patches a record, and another that never exists.
+pub fn generate_rejected_batch(rng: &mut impl Rng) -> Vec<Change> {
+    let patch = format!(r#"{{"note":{}}}"#, rng.random::<u16>());
+    [choose_value(rng, &IDS), "missing"].map(|id| Change::new(create_key(id), Operation::Patch, patch.clone())).into()
+}
+
 fn generate_change(rng: &mut impl Rng) -> Change {
     let ward = choose_value(rng, &[r#""x1""#, r#""x2""#, r#""y""#, r#"["y","x2"]"#, "null"]);
     let note = rng.random::<u16>();
