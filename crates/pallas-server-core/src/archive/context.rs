@@ -109,7 +109,7 @@ impl SharedState {
             ledger: SpaceLedger::default(),
             space: None,
             quorum_needs: Vec::new(),
-            format_level: FormatLevel::V0_2,
+            format_level: FormatLevel::V0_4,
             outdated_servers: Vec::new(),
             min_seal_time: Instant::default(),
             is_salvaging: false,
