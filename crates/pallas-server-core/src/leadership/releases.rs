@@ -46,17 +46,16 @@ impl Leadership {
     }
 
     /// Returns the level of the epoch's first value, which is one that this build writes. A new site with any node of the
-    /// previous release gets that release's level, because its spares may be as old. So it waits to hear from its voters.
-    pub(super) fn select_first_format_level(&self, context: &Context) -> Option<FormatLevel> {
-        if self.value().membership.format_level != FormatLevel::UNSET {
-            return Some(self.reconfiguration.format_level.max(FormatLevel::V0_4));
+    /// previous release gets that release's level, because its spares may be as old.
+    pub(super) fn select_first_format_level(&self, context: &Context) -> FormatLevel {
+        if self.reconfiguration.format_level != FormatLevel::UNSET {
+            return self.reconfiguration.format_level.max(FormatLevel::V0_4);
         }
         let servers = self.list_other_servers(context).into_values().flatten().filter(|release| release.is_supported());
         let devices =
             context.sessions.values().map(|session| session.peer.release).chain(context.presence.iter_releases());
         let older = devices.chain(servers).min().filter(|&release| release < Release::CURRENT);
-        let level = older.map_or(context.config.archive.max_format_level, Release::get_format_level);
-        self.value().membership.has_quorum(|&voter| context.presence.supports_level(voter, level)).then_some(level)
+        older.map_or(context.config.archive.max_format_level, Release::get_format_level)
     }
 
     /// Other devices than online voters get no heartbeats, so their reports of servers go stale.

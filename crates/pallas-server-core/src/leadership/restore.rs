@@ -174,7 +174,7 @@ impl Leadership {
         if request.is_some() && !context.archive.is_root_read() {
             return None;
         }
-        let format_level = self.select_first_format_level(context)?;
+        let format_level = self.select_first_format_level(context);
         let voter_sets = self.select_first_voter_sets(context, request, format_level)?;
         let loss_report = request.map(|request| LossReport {
             epoch: start.epoch,
@@ -217,7 +217,10 @@ impl Leadership {
         if request.is_none_or(|request| {
             membership.has_quorum(|voter| !request.excluded.contains_key(voter) && can_vote(voter))
         }) {
-            return Some(membership.voter_sets.clone());
+            // A new site's level depends on the releases of its voters, so it waits to hear from them.
+            let is_known = membership.format_level != FormatLevel::UNSET
+                || membership.has_quorum(|&voter| context.presence.supports_level(voter, format_level));
+            return is_known.then(|| membership.voter_sets.clone());
         }
         let voters = context.select_voters(&[])?;
         Some(vec![Self::create_voter_set(context, &voters)])
