@@ -5,7 +5,7 @@ use crate::storage::Storage;
 /// A row counts once more for each such part of its size.
 const BYTES_PER_ROW: usize = 2 << 10;
 
-const READS_PER_STORED_ROW: usize = 4;
+pub const READS_PER_STORED_ROW: usize = 4;
 
 pub(crate) struct WorkBudget {
     row_count: usize,

@@ -14,7 +14,7 @@ impl Client {
     /// Returns false if `query` must be repeated. A gap delays only the reads of the records that it may concern.
     pub(super) fn can_overlay(&self, query: &Query, &Observation { snapshot, ref result, .. }: &Observation) -> bool {
         // The writes that have left the outbox since can no longer be overlaid.
-        if snapshot.outbox_end_index < self.outbox.indexes().start {
+        if snapshot.outbox_end_index < self.get_released_end_index() {
             RareState::ReadOvertakenByRelease.record();
             return false;
         }

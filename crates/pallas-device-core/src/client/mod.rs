@@ -18,6 +18,7 @@ mod progress;
 mod read_queue;
 mod reads;
 mod reconciliation;
+mod release;
 mod site_space;
 mod subscriber;
 mod subscription_reads;
@@ -46,6 +47,7 @@ use self::overlay::Overlay;
 use self::position_bounds::PositionBounds;
 use self::progress::UploadProgress;
 use self::reads::Reads;
+use self::release::WriteRelease;
 use self::subscription_reads::SubscriptionRead;
 use super::cache::Cache;
 use super::idempotency::IdempotencyKeys;
@@ -63,6 +65,7 @@ pub struct Client {
     identity: Peer,
     access: ReadAccess,
     outbox: Outbox,
+    release: Option<WriteRelease>,
     missing_writes: MissingWrites,
     position_bounds: PositionBounds,
     cache: Cache,
@@ -110,6 +113,7 @@ impl Client {
             offered_end_index: outbox.indexes().end,
             missing_writes: MissingWrites::load(storage, &outbox)?,
             outbox,
+            release: None,
             overlay: Overlay::default(),
             session: None,
             progress: UploadProgress::default(),
@@ -173,6 +177,7 @@ impl Client {
             self.offered_end_index = self.offered_end_index.max(session.upload.get_offered_end_index());
         }
         self.legacy_server = (self.server_release < Release::V0_5).then(LegacyServer::default);
+        self.release = None;
         self.abandon_reads(storage)?;
         self.subscriptions.end_session();
         let Some(epoch) = epoch else { return Ok(()) };

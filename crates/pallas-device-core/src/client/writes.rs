@@ -1,4 +1,4 @@
-//! A write's way into and out of the outbox.
+//! A write's way into the outbox, and its state there.
 
 use itertools::Either;
 use pallas_codec::entry::{RecordKey, WriteId, WritePosition};
@@ -6,22 +6,15 @@ use pallas_model::record::validate_change;
 use pallas_wire::attachment::is_progress_key;
 use pallas_wire::envelope::WriteContext;
 use pallas_wire::query::{MAX_PAGE_BYTES, MAX_PAGE_ITEMS, Page};
-use pallas_wire::simulation::Mutation;
 use pallas_wire::write::{Change, MAX_BATCH_CHANGES, MAX_WRITE_BYTES, Receipt, Write};
 
 use super::Client;
 use super::observation::parse_record_key;
-use crate::cache::{CacheEntry, LOWEST_VERSION, split_write};
+use crate::cache::{CacheEntry, LOWEST_VERSION};
 use crate::idempotency::RequestDigests;
 use crate::outbox::lacks_read_version;
 use crate::storage::{Storage, StorageError, Table};
 use crate::{ClientError, WriteFilter, WriteRequest, WriteState, WriteSummary};
-
-/// One transaction stops releasing writes at this many changes, so that a backlog never delays a vote for long.
-const MAX_RELEASED_CHANGES: u64 = 256;
-
-/// Rewriting this many bytes of a cached record counts as one more change.
-const RELEASED_BYTES_PER_CHANGE: u64 = 16 << 10;
 
 /// An outbox with this much space is not full: it takes any write that is not bulk data.
 const MIN_USABLE_OUTBOX_BYTES: u64 = 256 << 10;
@@ -237,59 +230,6 @@ impl Client {
             items.push(WriteSummary { write, receipt });
         }
         Ok(Page { items, next: None })
-    }
-
-    /// Moves sealed writes from the outbox into the cache (rules W3 and W4), and returns whether more are due.
-    pub(super) fn release_sealed_writes(&mut self, storage: &mut dyn Storage) -> Result<bool, StorageError> {
-        let Some(session) = &self.session else { return Ok(false) };
-        let sealed_position = session.sealed_position;
-        let mut change_count = 0;
-        for index in self.outbox.indexes().start..session.upload.saved_end_index() {
-            let Some(receipt) = self.outbox.get_receipt(index) else { break };
-            if receipt.position > sealed_position && !Mutation::ReleaseUnsealedWrite.is_enabled() {
-                self.session.iter_mut().for_each(|session| session.watch_sealed_position(receipt.position));
-                break;
-            }
-            if change_count >= MAX_RELEASED_CHANGES {
-                return Ok(true);
-            }
-            // These checks spare reading a large write in each transaction while it waits.
-            let is_changed =
-                |collection: &str| self.outbox.keys.find_by_collection(collection, index).next() == Some(index);
-            if self.cache.is_scanning() || self.cache.has_lagging_index(receipt.position, is_changed) {
-                break;
-            }
-            let write = self.outbox.read_write(storage, index)?;
-            let record_writes = split_write(index, &write, Some(receipt));
-            if self.cache.find_awaited_subscriptions(storage, &record_writes)? != 0 {
-                break;
-            }
-            // The records of a subscription may need the space of the write.
-            storage.delete(Table::Outbox, &index.to_be_bytes())?;
-            for (key, record_write) in record_writes {
-                if self.access.check(|access| access.can_get_key(&key)).is_err() {
-                    continue;
-                }
-                let entry = self.cache.update_entry(storage, &key, |entry| {
-                    let put_position = record_write
-                        .find_replacement_position()
-                        .filter(|&position| position > entry.marks.deleted_position);
-                    entry.marks.version = entry.marks.version.max(put_position.unwrap_or_default());
-                    entry.overlay_writes(std::slice::from_ref(&record_write));
-                })?;
-                self.remove_outdated_deletion(storage, &entry)?;
-                self.apply_own_deletion(storage, &key, &record_write)?;
-                self.apply_known_deletion(storage, &entry)?;
-                change_count += entry.state.value().map_or(0, |value| value.len() as u64 / RELEASED_BYTES_PER_CHANGE);
-            }
-            write.changes.iter().try_for_each(|change| self.release_hidden_attachment(storage, change))?;
-            // A memo could otherwise outlive both the write and its evicted record.
-            self.overlay = Default::default();
-            self.outbox.release_write(storage, &write)?;
-            self.cache.evictions.expire_floor(storage, index + 1)?;
-            change_count += write.position_count();
-        }
-        Ok(false)
     }
 
     fn find_receipt(&self, storage: &dyn Storage, index: u64) -> Result<Option<Receipt>, StorageError> {

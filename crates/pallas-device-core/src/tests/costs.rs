@@ -192,3 +192,32 @@ fn a_marker_reads_only_the_records_that_it_names() {
     assert!(fixture.storage.read_count.get() < 100, "{} rows", fixture.storage.read_count.get());
     assert_eq!(fixture.read_record(&create_id(7)), Ok(json!(null)));
 }
+
+#[test]
+fn a_large_batch_enters_the_cache_in_slices_and_once_despite_a_restart() {
+    const RECORD_COUNT: usize = 3000;
+    let mut fixture = Fixture::create_online();
+    for operation in [Put, Increment] {
+        let changes = (0..RECORD_COUNT).map(|number| create_change(&create_id(number), operation, json!({"count": 1})));
+        fixture.submit_changes(changes.collect()).unwrap();
+    }
+    fixture.exchange_messages();
+    fixture.announce_seal();
+    while fixture.client.get_status().outbox_write_count == 2 {
+        fixture.storage.read_count.take();
+        fixture.take_requests();
+        assert!(fixture.storage.read_count.get() < RECORD_COUNT / 2, "{} rows", fixture.storage.read_count.get());
+    }
+    fixture.take_requests();
+    assert_eq!(fixture.client.get_status().outbox_write_count, 1);
+
+    fixture.restart();
+    fixture.connect();
+    fixture.exchange_messages();
+
+    fixture.restart();
+    assert_eq!(fixture.client.get_status().outbox_write_count, 0);
+    for number in [0, RECORD_COUNT - 1] {
+        assert_eq!(fixture.read_record(&create_id(number)), Ok(json!({"count": 2})));
+    }
+}
