@@ -1,6 +1,6 @@
 //! The state from which the outbox fills the envelope of its next write (rule W1).
 
-use pallas_wire::envelope::{OutboxId, WriteContext};
+use pallas_wire::envelope::{Envelope, OutboxId, WriteContext};
 use pallas_wire::erasure::BranchPosition;
 use pallas_wire::ids::{BranchId, Epoch};
 use serde::{Deserialize, Serialize};
@@ -17,6 +17,20 @@ pub(super) struct ContextRow {
     pub outbox_id: OutboxId,
     /// The newest marker that a server has announced.
     pub known_marker: BranchPosition,
+    pub first_session: FirstSession,
+}
+
+/// A write that precedes every session belongs to the branch of the first one, and to no earlier one (rule F9).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum FirstSession {
+    /// The outbox is older than its context row.
+    #[default]
+    Unknown,
+    Awaited,
+    Started {
+        branch: BranchId,
+        end_index: u64,
+    },
 }
 
 impl Outbox {
@@ -46,11 +60,26 @@ impl Outbox {
     }
 
     pub(super) fn record_epoch(&mut self, storage: &mut dyn Storage, epoch: Epoch) -> Result<(), StorageError> {
+        if self.context.first_session == FirstSession::Awaited {
+            self.context.first_session =
+                FirstSession::Started { branch: epoch.branch(), end_index: self.indexes().end };
+            store_row(storage, Table::ClientState, ROW_KEY, &self.context)?;
+        }
         if self.get_branch_of(epoch.generation) == epoch.branch() {
             return Ok(());
         }
         self.branch_epoch = epoch;
         store_row(storage, Table::ClientState, EPOCH_ROW_KEY, &epoch)
+    }
+
+    /// Gives `envelope`, at `index`, the branch of the first session if it precedes that.
+    pub(super) fn complete_branch(&self, index: u64, mut envelope: Envelope) -> Envelope {
+        if let FirstSession::Started { branch, end_index } = self.context.first_session
+            && index < end_index
+        {
+            envelope.context.branch = branch;
+        }
+        envelope
     }
 
     /// Returns the context of a write that is accepted now, without what depends on its changes.

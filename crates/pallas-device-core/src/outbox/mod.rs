@@ -24,7 +24,7 @@ use pallas_wire::ids::Epoch;
 use pallas_wire::write::{Change, Receipt, Write};
 use serde::{Deserialize, Serialize};
 
-use self::context::ContextRow;
+use self::context::{ContextRow, FirstSession};
 use self::key_index::KeyIndex;
 use self::legacy::LegacyWrites;
 use self::producers::Producers;
@@ -190,7 +190,7 @@ impl Outbox {
     /// Returns the envelope at `index`, or a placeholder under the same write id if it is unreadable (rule W3).
     pub fn read_envelope(&self, storage: &dyn Storage, index: u64) -> Result<Envelope, StorageError> {
         Ok(match load_entry(storage, index)? {
-            Some(EntryRow::Envelope(envelope)) => envelope,
+            Some(EntryRow::Envelope(envelope)) => self.complete_branch(index, envelope),
             Some(EntryRow::Legacy(write)) => self.convert_legacy_write(index, write),
             None => {
                 let id = self.get_write_id(index);

@@ -8,8 +8,8 @@ use pallas_wire::simulation::RareState;
 use rand::Rng;
 
 use super::{
-    ContextRow, EntryRow, HEAD_KEY, Head, Outbox, RETAINED_RECEIPT_COUNT, is_possible_id, load_entry, load_receipt_row,
-    load_write,
+    ContextRow, EntryRow, FirstSession, HEAD_KEY, Head, Outbox, RETAINED_RECEIPT_COUNT, is_possible_id, load_entry,
+    load_receipt_row, load_write,
 };
 use crate::rows::{load_row, store_row};
 use crate::storage::{Storage, StorageError, Table};
@@ -62,7 +62,9 @@ impl Outbox {
         self.load_legacy_rows(storage, applied_position, find_mark)?;
         let applied_marker = BranchPosition { branch: self.get_branch(), position: applied_position };
         let known_marker = self.legacy.find_newest_marker().unwrap_or(applied_marker);
-        self.load_context(storage, ContextRow { outbox_id: OutboxId(rng.random()), known_marker })?;
+        let is_unused = self.is_new && self.head.end_index == 0;
+        let first_session = if is_unused { FirstSession::Awaited } else { FirstSession::Unknown };
+        self.load_context(storage, ContextRow { outbox_id: OutboxId(rng.random()), known_marker, first_session })?;
         self.delete_unused_legacy_rows(storage)
     }
 

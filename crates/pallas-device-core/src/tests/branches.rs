@@ -164,6 +164,24 @@ fn an_envelope_keeps_its_branch_and_its_marker() {
 }
 
 #[test]
+fn a_write_before_the_first_session_belongs_to_the_branch_of_that_session() {
+    let (mut fixture, first_epoch) = (Fixture::create_offline(), Epoch { generation: 1, number: 1 });
+    fixture.submit_write("1", Put, json!({}));
+
+    for epoch in [first_epoch, Epoch { generation: 2, number: 1 }] {
+        fixture.restart();
+        fixture.client.replace_session(&mut fixture.storage, Some(epoch)).unwrap();
+        fixture.send_notice();
+        let mut requests = fixture.take_requests();
+        fixture.deliver_reply(ClientReply::Logged { receipts: Vec::new() });
+        requests.extend(fixture.take_requests());
+
+        let envelopes = requests.iter().filter_map(ClientRequest::list_envelopes).concat();
+        assert_eq!(envelopes[0].context.branch, first_epoch.branch());
+    }
+}
+
+#[test]
 fn resolution_from_another_branch_closes_only_a_shared_conflict() {
     [Release::V0_4, Release::V0_5].into_iter().for_each(check_resolutions_from_another_branch);
 }

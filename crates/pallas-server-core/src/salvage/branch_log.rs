@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use pallas_codec::entry::{LogEntry, Operation, Outcome, RecordKey, WriteId, WritePosition};
 use pallas_model::record::{Evaluator, KeyState, LogReader};
+use pallas_wire::attachment::{Attachment, AttachmentKey, MAX_ATTACHMENT_BYTES, is_progress_key};
 use pallas_wire::collection::ATTACHMENT_COLLECTION;
 use pallas_wire::erasure::hash_key;
 use pallas_wire::write::{AdmittedWrite, Change, Write};
@@ -18,9 +19,6 @@ use super::origins::{ChangeId, Origin, Rank, list_change_ids};
 use super::queries::{QueryFailure, QueryResult, QueryRunner, find_receipt, list_attachments, read_logged_entries};
 use super::source::SalvagedWrite;
 use crate::erasure::SERVER_AUTHOR;
-
-/// Stands for an erased value in an evaluation. With its original operation, it has the same effect on a record's existence.
-const EMPTY_OBJECT: Bytes = Bytes::from_static(b"{}");
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Availability {
@@ -172,7 +170,7 @@ impl Replay {
                 if is_erased && availability == Availability::Intact { Availability::Erased } else { availability };
             let value = match origin.operation {
                 Operation::Delete => Bytes::new(),
-                _ if is_erased => EMPTY_OBJECT,
+                _ if is_erased => create_placeholder_value(key),
                 _ => entry.value.clone(),
             };
             let (position, operation, outcome) = (origin.rank.position, origin.operation, origin.outcome);
@@ -246,6 +244,18 @@ fn create_entries(salvaged: &SalvagedWrite) -> impl Iterator<Item = (ChangeId, L
         ..create_deletion(write.id, &change.key)
     });
     salvaged.list_change_ids().into_iter().zip(entries)
+}
+
+/// Stands for a value of `key` that this log lacks. With its original operation, it has the same effect on the existence
+/// of a record, and lets an upload continue.
+fn create_placeholder_value(key: &RecordKey) -> Bytes {
+    if !is_progress_key(key) {
+        return Bytes::from_static(b"{}");
+    }
+    let (content_type, upload_id) = Default::default();
+    let progress =
+        Attachment { key: AttachmentKey::new("", "", ""), content_type, size: MAX_ATTACHMENT_BYTES, upload_id };
+    progress.create_change(key.clone()).value
 }
 
 fn create_deletion(write_id: WriteId, key: &RecordKey) -> LogEntry {

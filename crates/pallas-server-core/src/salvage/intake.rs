@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use pallas_codec::entry::{LogEntry, Operation, Outcome, RecordKey};
+use pallas_wire::attachment::is_progress_key;
 use pallas_wire::collection::{
     ERASURE_COLLECTION, ORIGIN_COLLECTION, RESOLVED_CONFLICT_COLLECTION, is_reserved_collection,
 };
@@ -210,16 +211,16 @@ impl Replay {
         entries.iter().for_each(|entry| logged.entry(&entry.key).or_default().push(entry));
         write.changes.iter().zip(0..).for_each(|(change, index)| indexes.entry(&change.key).or_default().push(index));
         let (key_count, mut parts) = (indexes.len(), Vec::new());
+        let has_omission = entries.iter().any(|entry| entry.key.collection == ORIGIN_COLLECTION);
         let erased_flags = self.list_erased_changes(&self.apply_known_origins(salvaged.clone()));
         let is_erased =
             |&index: &usize| erased_flags[index] || self.erasures.filter.is_erased_upload_part(&write.changes[index]);
         for (key, indexes) in indexes.into_iter().filter(|(_, indexes)| !indexes.iter().any(is_erased)) {
             let logged = logged.get(key).map_or(&[][..], Vec::as_slice);
             let mut part = create_part(salvaged, key, indexes);
-            // A salvaged resolution has the position of its conflict in this log.
-            if (is_shared || key.collection != RESOLVED_CONFLICT_COLLECTION)
-                && is_part_missing(&part.admitted.write, logged)
-            {
+            // A salvaged resolution has the position of its conflict in this log, and a superseded progress record is omitted.
+            let is_replaced = key.collection == RESOLVED_CONFLICT_COLLECTION || is_progress_key(key) && has_omission;
+            if (is_shared || !is_replaced) && is_part_missing(&part.admitted.write, logged) {
                 part.is_dependent_part = logged.iter().any(|entry| entry.outcome.is_effective());
                 parts.push(part);
             }

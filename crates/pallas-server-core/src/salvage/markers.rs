@@ -134,15 +134,14 @@ impl Replay {
             .informed_writes
             .iter()
             .filter(|range| self.knows_erasure(range.marker, erasure) == Some(true));
-        let mut later_writes =
-            BTreeMap::from_iter(ranges.flat_map(|range| range.iter_write_ids()).map(|id| (id, Rank::MAX)));
         let changes = self
             .origins
             .iter_changes(Rank::from_position(self.origins.get_complete_position().min(erasure.rank.position)));
         let later_changes =
             changes.filter(|(_, origin)| self.origins.compare_ranks(origin.rank, erasure.rank) != Some(true));
-        later_writes.extend(later_changes.map(|(id, origin)| (id.write_id, origin.rank)));
+        let mut later_writes = BTreeMap::from_iter(later_changes.map(|(id, origin)| (id.write_id, origin.rank)));
         self.queue.iter().for_each(|salvaged| _ = later_writes.remove(&salvaged.admitted.write.id));
+        later_writes.extend(ranges.flat_map(|range| range.iter_write_ids()).map(|id| (id, Rank::MAX)));
         for (write_id, rank) in later_writes {
             let is_kept = |entry: &LogEntry| {
                 find_record_key(&entry.key, &entry.value).as_ref() == Some(key)

@@ -134,11 +134,12 @@ impl Origin {
         self.conditions.as_ref().is_some_and(|conditions| conditions.if_version.is_some())
     }
 
-    /// Of two sources of a batch, the one that misses an import counts too few positions. An erased entry reads as a
-    /// `delete`, so any other operation is better knowledge.
+    /// Of two sources of a batch, the one that misses an import counts too few positions. Of two sealed ones, the one
+    /// that lacks an entry of a write gives its id to a later one. An erased entry reads as a `delete`.
     fn get_precision(&self) -> impl Ord + use<> {
         let (position, is_masked) = (self.rank.position, self.operation == Operation::Delete);
-        (self.conditions.is_none(), self.rank.get_exact_position(), std::cmp::Reverse(position), !is_masked)
+        let unsealed_position = self.rank.get_exact_position().filter(|_| self.conditions.is_some());
+        (self.conditions.is_none(), unsealed_position, std::cmp::Reverse(position), !is_masked)
     }
 }
 

@@ -31,7 +31,7 @@ impl<'a> Comparison<'a> {
         Self { log, branch, site_entries: log.list_entries(None), branch_entries: branch.log.list_entries(None) }
     }
 
-    fn describe_logs(&self) -> String {
+    pub fn describe_logs(&self) -> String {
         let (branch, site) = (describe_log(&self.branch.log), describe_log(self.log));
         format!("fork position {}\nbranch:\n{branch}\nsite:\n{site}", self.branch.fork_position.0)
     }

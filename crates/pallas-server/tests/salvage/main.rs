@@ -20,8 +20,16 @@ use self::branch::{Branch, generate_branch};
 use self::comparison::{Comparison, describe_log};
 use self::recovered_site::{RecoveredSite, Variant};
 
-/// Each of these has found a bug in an earlier design. They reach their cases only while the generator is unchanged.
-const EARLIER_FAILED_SEEDS: [u64; 24] = [
+/// Each of these has found a bug. They reach their cases only while the generator is unchanged.
+const EARLIER_FAILED_SEEDS: [u64; 32] = [
+    2280,
+    4459,
+    4656,
+    5488,
+    5574,
+    103038,
+    104191,
+    107578,
     115,
     152,
     248,
@@ -60,7 +68,7 @@ fn random_branches_are_salvaged_in_any_order() {
 }
 
 #[test]
-fn the_seeds_that_earlier_designs_failed_pass() {
+fn the_seeds_that_have_found_bugs_pass() {
     assert_eq!(list_failed_seeds(EARLIER_FAILED_SEEDS.into_iter()), [0; 0], "failed seeds");
 }
 
@@ -87,7 +95,11 @@ fn run_variant(seed: u64, branch: &Branch, variant: Variant) -> usize {
     if dry_report != AdoptionReport::default() {
         assert_eq!(site.adopt_branch(AdoptionOptions::default()), dry_report);
     }
-    assert!(dry_report.adopted_count >= differing_count);
+    assert!(
+        dry_report.adopted_count >= differing_count,
+        "{dry_report:?}, {}",
+        Comparison::new(&site.log, branch).describe_logs()
+    );
     let comparison = Comparison::new(&site.log, branch);
     comparison.assert_equal_values(&comparison.list_linked_ids(comparison.list_own_ids()));
     comparison.assert_own_values(false);
