@@ -331,8 +331,8 @@ impl LogReader for BranchLog<'_> {
         };
         let outcome = change.map_or(entry.outcome, |(_, origin)| origin.outcome);
         // An evaluation without the erased values can miss an overwrite that the author of its resolution has seen.
-        let is_erased = self.replay.erasures.iter_markers(hash_key(&entry.key)).next().is_some();
-        Ok((outcome != Outcome::Applied || is_erased).then_some(LogEntry { position, outcome, ..entry }))
+        let is_evaluated = change.is_some_and(|(_, origin)| origin.conditions.is_some());
+        Ok((outcome != Outcome::Applied || is_evaluated).then_some(LogEntry { position, outcome, ..entry }))
     }
 
     fn list_descriptor_keys(&self, prefix: &str) -> QueryResult<BTreeSet<RecordKey>> {

@@ -206,8 +206,13 @@ impl Replay {
             return Ok(Some(entry));
         }
         let Some((id, _)) = self.origins.find_change(position) else { return Ok(None) };
-        let entries = read_logged_entries(run_query, id.write_id)?.into_iter();
-        Ok(entries.filter(|entry| hash_key(&entry.key) == id.key_digest).nth(id.occurrence as usize))
+        let mut entries = read_logged_entries(run_query, id.write_id)?;
+        entries.retain(|entry| hash_key(&entry.key) == id.key_digest);
+        // These are the other changes of a write that a lost stripe has divided.
+        if let Some(shared) = entries.first().filter(|entry| entry.position <= self.fork.position) {
+            entries = read_logged_entries(run_query, derive_write_id(id.write_id, &shared.key))?;
+        }
+        Ok(entries.into_iter().nth(id.occurrence as usize))
     }
 
     /// Returns the entries of the record `key` and of all its descriptors that are not erased, in the order of the log.

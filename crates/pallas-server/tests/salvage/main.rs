@@ -21,7 +21,9 @@ use self::comparison::{Comparison, describe_log};
 use self::recovered_site::{RecoveredSite, Variant};
 
 /// Each of these has found a bug. They reach their cases only while the generator is unchanged.
-const EARLIER_FAILED_SEEDS: [u64; 32] = [
+const EARLIER_FAILED_SEEDS: [u64; 34] = [
+    306810,
+    308910,
     2280,
     4459,
     4656,

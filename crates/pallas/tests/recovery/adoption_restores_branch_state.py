@@ -1,6 +1,7 @@
-"""Sources that return together need no command. If an outbox returns first, `restore adopt` gives the branch's state."""
+"""Sources that return together need no command. If the tail returns before its stripe, `restore adopt` repairs it."""
 
 import json
+import shutil
 import time
 
 from local_site import Node
@@ -16,7 +17,7 @@ from support import (
     start_nodes,
 )
 
-PADDING = {"text": generate_text(20_000, 1)}  # One device holds the whole of a smaller stripe.
+PADDING = {"text": generate_text(20_000, 1)}  # Makes its stripe the largest.
 SEALED_RECORDS = [("patients", "p-1", {"name": "Ana"}), ("stock", "gauze", {"count": 100}), ("notes", "large", PADDING)]
 EXPECTED = {"patients/p-1": {"name": "Ana", "ward": 3}, "stock/gauze": {"count": 70}, "conflicts": []}
 
@@ -31,7 +32,7 @@ def adopt_branch(site: Site, server: Node, *options: str) -> list[str]:
     return [key["id"] for key in json.loads(result.stdout)["adopted_keys"]]
 
 
-def run_recovery(is_outbox_first: bool) -> None:
+def run_recovery(is_tail_first: bool) -> None:
     with Site(FAST_SEAL) as site:
         primary, (editor, author, *others) = site.start_primary_and_devices(7)
         author.save_write("PUT", "notes/first", {})
@@ -45,6 +46,7 @@ def run_recovery(is_outbox_first: bool) -> None:
         primary.start()
         editor.save_write("PATCH", "patients/p-1", {"ward": 3})
         editor.save_write("POST", "stock/gauze/increment", {"count": -30})
+        site.run_command("backup", "--data-dir", primary.data_directory, "--output", site.root / "newer")
         kill_nodes(*site.nodes)
 
         spare = site.create_server("spare")
@@ -52,11 +54,15 @@ def run_recovery(is_outbox_first: bool) -> None:
         spare.start()
         reader, *_ = site.start_devices(7, "new")
         require_equal("state of the spare", "serving", site.recover_server(spare))
-        editor.start()
-        if is_outbox_first:
+        if is_tail_first:
+            damaged = shutil.copytree(site.root / "newer", site.root / "damaged")
+            max((damaged / "stripes").iterdir(), key=lambda path: path.stat().st_size).unlink()
+            spare.kill()
+            spare.command[-1] = str(damaged)
+            spare.start()
             require_equal("early conflicts", 2, poll_value(lambda: len(list_conflict_ids(reader)), 2, 90))
-        start_nodes(author, *others)
-        if is_outbox_first:
+        start_nodes(editor, author, *others)
+        if is_tail_first:
             expected_ids = ["p-1", "gauze"]
             require_equal("dry run", expected_ids, poll_value(lambda: adopt_branch(site, spare), expected_ids, 90))
             require_equal("stock after the dry run", {"count": 100}, reader.read_confirmed("stock/gauze"))
@@ -65,5 +71,5 @@ def run_recovery(is_outbox_first: bool) -> None:
         check_equal("a further dry run", [], adopt_branch(site, spare))
 
 
-run_recovery(is_outbox_first=False)
-run_recovery(is_outbox_first=True)
+run_recovery(is_tail_first=False)
+run_recovery(is_tail_first=True)
