@@ -65,6 +65,12 @@ struct Options {
     /// The format level of the site.
     #[arg(long, default_value_t = FormatLevel::CURRENT.0)]
     format_level: u32,
+    /// The time in which every device and local stripe is verified once.
+    #[arg(long, default_value_t = 1)]
+    audit_days: u64,
+    /// The most attachments that the server reads in one step of a scan.
+    #[arg(long, default_value_t = ArchiveConfig::default().slice_stripe_count)]
+    slice_stripes: usize,
     /// Adds this many photos to the first case, and reports the costs of its manifest instead of the waits.
     #[arg(long)]
     photos: Option<usize>,

@@ -11,7 +11,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::Options;
-use crate::attendance::{DAY, HOUR, MINUTE};
+use crate::attendance::{HOUR, MINUTE};
 use crate::run::{create_loaded_site, run_check};
 use crate::site::Site;
 
@@ -33,15 +33,16 @@ pub fn print_costs(options: &Options, photo_count: usize) {
     let site = &mut create_loaded_site(options, options.devices[0], options.stable[0], rng);
     for first_index in (0..photo_count).step_by(PHOTOS_PER_SEAL) {
         seal_photos(site, PHOTOS_PER_SEAL.min(photo_count - first_index), rng);
+        eprintln!("sealed photo {first_index} at hour {}", site.get_time() / HOUR);
     }
-    site.run_until((site.get_time() / DAY + 2) * DAY + 11 * HOUR);
+    site.run_until(site.get_time() + HOUR);
 
     let status = site.archive.get_status(site.now, &site.presence);
     println!("{} stripes in {} segments, {}", status.stripe_count, status.segment_count, ByteSize(status.stored_bytes));
     println!("manifest: {}, of which a rebuild pulls {} first", ByteSize(status.manifest_bytes), sum_first_bytes(site));
     println!("| Operation | Fragments of the manifest | State machine, ms | Longest input, ms |\n|---|--:|--:|--:|");
     print_median_cost(site, "Seal of one photo", |site| seal_photos(site, 1, rng));
-    print_median_cost(site, "Audit and repair of one fragment", |site| lose_fragment(site, rng));
+    print_median_cost(site, "Audit that unlists one fragment", |site| lose_fragment(site, rng));
     print_median_cost(site, "Readiness check", |site| _ = run_check(site));
     print_median_cost(site, "Status", |site| {
         _ = site.call_archive(|archive, now, presence, _| archive.get_status(now, presence))
@@ -59,10 +60,10 @@ fn seal_photos(site: &mut Site, count: usize, rng: &mut ChaCha8Rng) {
     }
 }
 
-/// Has an online phone lose one fragment of the oldest segment, and waits until the manifest no longer lists it.
+/// Has an online phone lose one fragment, and waits until the manifest no longer lists it.
 fn lose_fragment(site: &mut Site, rng: &mut ChaCha8Rng) {
     let manifest = site.archive.manifest().expect("the server is serving");
-    let stripe = manifest.iter_segment_stripes(&manifest.segments[0]).choose(rng).expect("a segment has stripes");
+    let stripe = manifest.iter_required_stripes().choose(rng).expect("the site has a history");
     let online =
         stripe.locations.iter().filter(|location| site.devices[site.indexes_by_holder[&location.holder]].is_online);
     let location = *online.choose(rng).expect("some holder is online");

@@ -66,6 +66,8 @@ pub fn create_loaded_site(options: &Options, device_count: usize, stable_count: 
         merge_policy: options.merge_policy,
         scan_interval: std::time::Duration::from_secs(options.scan_seconds),
         max_expansion: options.max_expansion,
+        audit_interval: std::time::Duration::from_secs(options.audit_days * DAY),
+        slice_stripe_count: options.slice_stripes,
         // Only the checks of the samples are read.
         readiness_delay: std::time::Duration::from_secs(DAY),
         drill_interval: None,

@@ -6,7 +6,6 @@ use std::time::Duration;
 use pallas_wire::holder_message::HolderRequest;
 use pallas_wire::stripe::{FragmentId, HolderId};
 use pallas_wire::time::Instant;
-use rustc_hash::FxHashSet;
 
 use super::audit::Auditor;
 use crate::archive::context::Context;
@@ -16,6 +15,8 @@ use crate::archive::readiness::ReadinessEvaluation;
 use crate::archive::status::ReadinessReport;
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
+/// The newest stripes, among which a probe looks for a fragment of each device.
+const MAX_SAMPLED_STRIPES: usize = 4_096;
 const SLICE_INTERVAL: Duration = Duration::from_millis(20);
 /// An evaluation that took slices is followed by a pause of this multiple of its duration.
 const PAUSE_MULTIPLE: u32 = 4;
@@ -143,14 +144,11 @@ impl LivenessProbe {
     fn start(context: &mut Context, manifest: &Manifest) -> Self {
         let online = context.presence.iter().filter(|(_, device)| device.is_online());
         let mut samples: BTreeMap<HolderId, Option<FragmentId>> = online.map(|(holder, _)| (holder, None)).collect();
-        let mut unsampled =
-            FxHashSet::from_iter(samples.keys().copied().filter(|&holder| manifest.get_listed_bytes(holder) > 0));
-        for stripe in manifest.iter_required_stripes().rev() {
-            for location in stripe.locations.iter().rev().filter(|location| unsampled.remove(&location.holder)) {
-                samples.insert(location.holder, Some(stripe.get_fragment_id(location.index)));
-            }
-            if unsampled.is_empty() {
-                break;
+        for stripe in manifest.iter_required_stripes().rev().take(MAX_SAMPLED_STRIPES) {
+            for location in stripe.locations.iter().rev() {
+                samples
+                    .entry(location.holder)
+                    .and_modify(|sample| _ = sample.get_or_insert(stripe.get_fragment_id(location.index)));
             }
         }
         let mut unanswered = BTreeMap::new();
