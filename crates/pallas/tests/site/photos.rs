@@ -59,6 +59,32 @@ fn deferred_attachments_answer_restoring_while_records_are_served() {
 }
 
 #[test]
+fn photos_in_subpages_of_the_manifest_are_rebuilt_drilled_and_backed_up() {
+    // Half of a subpage is 128 stripes, and a chunk of 64 KiB has its own.
+    let (photo_count, photo_bytes) = (140, 66_000);
+    let (mut site, mut primary, devices) = Site::start_with_server_arguments(7, "--seal-interval 1h");
+    for index in 0..photo_count {
+        let author = &devices[index as usize % devices.len()];
+        author.save_attachment(&format_photo_key(index), generate_photo(photo_bytes, index));
+    }
+    primary.kill();
+    // Its first seal takes all photos into one segment.
+    let mut second = site.start_spare("second");
+    second.wait_for_state("serving");
+    second.wait_until_sealed();
+    second.kill();
+
+    let third = site.start_spare("third");
+    third.wait_for_state("serving");
+
+    site.run_command("drill --data-dir third");
+    site.run_command("backup --data-dir third --output backup --verify");
+    for index in [0, 70, photo_count - 1] {
+        assert!(devices[1].read_attachment(&format_photo_key(index)) == Some(generate_photo(photo_bytes, index)));
+    }
+}
+
+#[test]
 fn a_candidate_without_a_quorum_defers_attachments() {
     let (mut site, mut primary, devices) = Site::start(7);
     save_photos(&primary, &devices[0], 0..1);
