@@ -23,7 +23,7 @@ PORT_LOCKS: list[socket.socket] = []
 
 def allocate_address(socket_type: int = socket.SOCK_STREAM) -> str:
     """Return a free loopback address. As in the lab, a UDP socket on the first of 4 ports locks them until exit."""
-    for lock_port in range(11000, 16000, 4):
+    for lock_port in range(8500, 11000, 4):
         lock = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
         with socket.socket(socket.AF_INET, socket_type) as probe:
             try:
@@ -34,7 +34,7 @@ def allocate_address(socket_type: int = socket.SOCK_STREAM) -> str:
                 continue
         PORT_LOCKS.append(lock)
         return f"127.0.0.1:{lock_port + 1}"
-    raise RuntimeError("no free port in 11000..16000")
+    raise RuntimeError("no free port in 8500..11000")
 
 
 def wait_until(predicate: Callable[..., Any], description: str, timeout: float = 60) -> None:
