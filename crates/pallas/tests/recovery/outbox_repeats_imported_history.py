@@ -18,7 +18,9 @@ with Site() as site:
     reader, *_ = site.start_devices(7, "new")
     require_equal("state of the spare", "serving", site.recover_server(spare))
     refusal = site.capture_command("import", "--data-dir", spare.data_directory, history_path)
-    require_equal("the import names `restore close`", (1, True), (refusal.returncode, "restore close" in refusal.stderr))
+    require_equal(
+        "the import names `restore close`", (1, True), (refusal.returncode, "restore close" in refusal.stderr)
+    )
     close_command = ["restore", "close", "--data-dir", spare.data_directory]
     require_equal("exit code of close", 0, poll_value(lambda: site.capture_command(*close_command).returncode, 0, 90))
     site.run_command("import", "--data-dir", spare.data_directory, history_path)
