@@ -27,6 +27,31 @@ comparison, which also exempted records. Eleven of the README's 23 known issues 
 | | Forget a closed branch | Loses what returns later |
 | | **A closed branch's writes are listed conflicts** | Chosen |
 
+## How often the command is needed
+
+The generator of `crates/pallas-server/tests/salvage` has five records, three devices and up to 80 writes, half of them with erasures.
+A shuffled run returns stripes, batches, parts after gaps and outboxes in a random order, with restarts. It is far more hostile than a site.
+0.4.0 ran 1,000 seeds from 485403416500. The new design ran 12,000 from 100000, a quarter in each row. The machine was shared.
+
+| Shuffled runs | 0.4.0: runs with a correction | Runs that need the command | Records for each such run | Sources together: runs that need it |
+|---|--:|--:|--:|--:|
+| Stripes lost in a quarter | 61% | 42% | 1.9 | 0 |
+| The same, and this log writes too | 58% | 25% | 1.7 | 0 |
+| Stripes lost, and a restored tail | 66% | 30% | 1.9 | 0 |
+| The same, and this log writes too | 63% | 18% | 1.7 | 0 |
+
+0.4.0 had no command. It corrected by itself, and ended wrong in 5 of its seeds. Its count includes the corrections after lost stripes, which
+are still automatic, and those of records that both branches wrote. The new count is of the records that only one branch wrote, and that no
+failed batch links to another.
+
+The comparison now requires the branch's value and attachments of every record, after `--include-edited` if a batch links it to an edited
+one. A record that this log has written must keep that value, or list it as overwritten. It also checks that each write is logged once,
+that none replaces a later one, and that a text is readable exactly if it is in the branch. Two variants of a seed take 0.1 s of a core in a
+release build. The first 32,000 seeds of the new design found 12 failures with 8 causes, which are among its pinned seeds.
+
+The planner has 3,220 lines without tests, down from 3,771, where the review had estimated 700. The merge, the retries and the imports are gone, but
+an adoption needs the branch's log, and reusable ids need the purge.
+
 ## Wrong guesses
 
 - That a marker could retain its record whenever it returned out of order. A retained record admits a blind `put` that a full marker

@@ -1,5 +1,7 @@
 # Salvage in any order
 
+Its corrections are superseded by [salvage-decides-once.md](salvage-decides-once.md).
+
 ## Problem
 
 A model tester compared salvaged sites with their branches, and 8 of 16 runs differed. Six cases showed one weakness: a replay

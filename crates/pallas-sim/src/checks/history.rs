@@ -13,6 +13,7 @@ use pallas_model::record::LogReader;
 use pallas_server_core::annotation::is_generated_by_salvage;
 use pallas_wire::client_message::ReadRefusal;
 use pallas_wire::collection::{ORIGIN_COLLECTION, get_owning_collection};
+use pallas_wire::erasure::BranchPosition;
 use pallas_wire::ids::{BranchId, Epoch};
 use pallas_wire::query::Query;
 use pallas_wire::register::RegisterValue;
@@ -96,6 +97,8 @@ pub(crate) struct History {
     replaced_positions: BTreeSet<(BranchId, WritePosition)>,
     /// The writes that their author has offered to each branch.
     pub offered_writes: BTreeSet<(BranchId, WriteId)>,
+    /// The newest marker that the envelope of each offered write names.
+    pub known_markers: BTreeMap<WriteId, BranchPosition>,
 }
 
 impl History {

@@ -1,4 +1,4 @@
-//! Salvage: brings the writes of other branches, and of stripes that were given up, into the log (rules F4 and F5).
+//! Reads the stripes of other branches, and runs the jobs of [`crate::salvage`] on the archive's workers (rule F4).
 //!
 //! A *pass* installs the verified stripes of one source in the salvage workspace, and reads its writes page by page.
 //! A [`Replay`] turns those, and the writes of unsealed batches, into plans, which the service admits.
@@ -158,9 +158,8 @@ impl Salvager {
         }
     }
 
-    /// Schedules the adoption of `forks`. Returns false if another one is unfinished.
+    /// Schedules the adoption of `forks`. Returns false until the report of the previous one is taken.
     pub fn start_adoption(&mut self, forks: Vec<Fork>, options: AdoptionOptions) -> bool {
-        self.take_adoption_report();
         let is_started = self.adoption.is_none();
         self.adoption.get_or_insert(RequestedAdoption {
             options,

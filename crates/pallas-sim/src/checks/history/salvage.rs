@@ -92,6 +92,7 @@ impl History {
         environment.require(Check::SavedExactlyOnce, is_once && is_known, description);
         self.erasures.check_erased_positions(environment, &log.entries, entry, |erased| {
             self.may_be_covered(branch, erased)
+                || self.has_missed_erasure(erased.write_id, &erased.key)
                 || log.first_indexes.contains_key(&derive_write_id(erased.write_id, &erased.key))
         });
         let Some(number) = parse_number(&entry.value).filter(|_| !is_reserved) else { return };
@@ -160,7 +161,7 @@ impl History {
         };
         is_own(entry.write_id)
             && self.erasures.marker_writes.iter().any(is_salvaged_marker)
-            && self.erasures.may_be_erased(log, entry, is_own)
+            && self.erasures.may_be_erased(log, entry, |id| is_own(id) && !self.has_missed_erasure(id, &entry.key))
     }
 
     /// Returns a value of `branch` that a marker which it has salvaged must erase, and that is not erased (rule E7).
@@ -177,8 +178,23 @@ impl History {
             })?];
             let precedes_marker =
                 |id| origin.first_indexes.get(&id).is_some_and(|&index| index < origin.first_indexes[&marker_id]);
-            self.erasures.find_unerased_value(log, marker_id, precedes_marker)
+            self.erasures
+                .find_unerased_value(log, marker_id, |id| precedes_marker(id) || self.has_missed_marker(id, marker_id))
         }))
+    }
+
+    fn has_missed_erasure(&self, write_id: WriteId, key: &RecordKey) -> bool {
+        let mut markers = self.erasures.marker_writes.iter();
+        markers.any(|(&marker_id, erased)| erased == key && self.has_missed_marker(write_id, marker_id))
+    }
+
+    /// Returns whether the author of `write_id` was in the branch that ordered the marker `marker_id`, and did not know of it.
+    fn has_missed_marker(&self, write_id: WriteId, marker_id: WriteId) -> bool {
+        self.known_markers.get(&write_id).is_some_and(|known| {
+            let index = self.logs.get(&known.branch).and_then(|log| log.first_indexes.get(&marker_id));
+            !self.salvaged_writes.contains(&(known.branch, marker_id))
+                && index.is_some_and(|&index| index as u64 >= known.position.0)
+        })
     }
 
     fn is_own_write(&self, branch: BranchId, id: WriteId) -> bool {

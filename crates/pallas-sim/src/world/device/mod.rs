@@ -305,6 +305,10 @@ impl World {
     fn send_device_message(&mut self, index: usize, connection: ConnectionId, message: &DeviceMessage) {
         if let DeviceMessage::Fenced { epoch, body: DeviceBody::Client(request) } = message {
             self.history.offered_writes.extend(request.list_writes().iter().map(|write| (epoch.branch(), write.id)));
+            let envelopes = request.list_envelopes().into_iter().flatten();
+            self.history
+                .known_markers
+                .extend(envelopes.filter_map(|envelope| Some((envelope.write.id, envelope.context.known_marker?))));
         }
         if let DeviceMessage::Report(_)
         | DeviceMessage::AbridgedReport(_)
