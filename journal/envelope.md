@@ -32,6 +32,9 @@ Bytes for each write, without and with envelopes, from
 The 20 bytes come first and do not change between writes, so they compress together with the producer id. Tiny offers shrink
 only because more of them reach the 128 bytes from which the exchange compresses.
 
+A deletion now looks for its record's attachments. On a site of 100,000 records and 300 photos, three batches of 5,000
+deletions were saved in 0.21 to 0.32 s, and three of 5,000 puts in 0.16 to 0.37 s, in a debug build on a shared machine.
+
 ## Options
 
 | Question | Chosen | Rejected |

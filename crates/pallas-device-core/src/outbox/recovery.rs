@@ -20,7 +20,7 @@ const STORE_TAG_KEY: &[u8] = b"store tag";
 const MAX_ENTRY_COUNT: u64 = 1 << 24;
 
 impl Outbox {
-    /// Loads the outbox under a new, random producer id with the tag of its store (rule W1).
+    /// Loads the outbox under a new, random producer id with the tag of its store (rule W7).
     pub fn load(storage: &mut dyn Storage, rng: &mut impl Rng) -> Result<Self, StorageError> {
         let stored_head = load_row(storage, Table::ClientState, HEAD_KEY)?.filter(is_possible_head);
         let mut head = stored_head.map_or_else(|| recover_head(storage), Ok)?;

@@ -145,7 +145,7 @@ impl LegacyDevice {
 
 fn find_legacy_connection(source: Source, offered: &OfferedWrite) -> Option<ConnectionId> {
     match source {
-        Source::Device(connection) if offered.author_branch.is_none() => Some(connection),
+        Source::Device(connection) if offered.is_legacy => Some(connection),
         _ => None,
     }
 }

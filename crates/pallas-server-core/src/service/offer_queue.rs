@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use pallas_codec::entry::WriteId;
-use pallas_wire::ids::BranchId;
 use pallas_wire::write::AdmittedWrite;
 
 use super::allowance::Demand;
@@ -33,8 +32,8 @@ pub struct OfferedWrite {
     pub is_granted: bool,
     /// Whether its store tag identifies its author (rule W7).
     pub is_tag_evaluated: bool,
-    /// The branch in which its device accepted it. `None` for a device of release 0.4, and for the server.
-    pub author_branch: Option<BranchId>,
+    /// Whether a device of release 0.4 has offered it, without an envelope.
+    pub is_legacy: bool,
     /// Whether its device accepted it in another branch.
     pub is_returning: bool,
     /// `None` if the device has no record of the markers that it knew of.
@@ -55,7 +54,7 @@ impl OfferedWrite {
             is_predecessor_waived,
             is_granted: false,
             is_tag_evaluated: false,
-            author_branch: None,
+            is_legacy: false,
             is_returning: false,
             knowledge: None,
             prerequisites: Vec::new(),

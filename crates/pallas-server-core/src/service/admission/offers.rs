@@ -114,7 +114,7 @@ impl Admission {
             let mut offered = OfferedWrite::new(admitted, is_outbox_start && index == 0);
             (offered.is_granted, offered.is_tag_evaluated) = (is_granted, is_tag_evaluated);
             offered.is_returning = other_branch.is_some();
-            offered.author_branch = (!is_legacy).then_some(branch);
+            offered.is_legacy = is_legacy;
             offered.knowledge = known_marker
                 .map(|marker| (marker, get_shared_position(marker.branch).unwrap_or(WritePosition(u64::MAX))));
             offered.prerequisites.extend(informed_list_id);
