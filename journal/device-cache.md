@@ -15,14 +15,14 @@ follows, in one run of each version on a heavily loaded machine:
 | 2,000 puts | 1,150 ms | 0.18 ms |
 | 5,500 further edits | 600 ms | 0.03 ms |
 
-The first read still replays everything, values above 32 KiB are not memoized, and a local list replays the pending
-writes of its collection.
+The first read still replays everything, and values above 32 KiB are not memoized. [request-costs.md](request-costs.md)
+has the pages.
 
 ## Eviction and order
 
 Row keys are salted hashes, so that the file reveals no id. The rows after any key are therefore a random sample, and
 eviction removes the older half of 16 without an index in memory. The cost is that a subscription's order comes from a
-scan, which is kept until the subscription changes.
+scan, whose result stays in memory.
 
 ## A wrong assumption
 

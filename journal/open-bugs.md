@@ -12,6 +12,8 @@ these by reading or saw them once, and none has a test.
 - `salvaged_attachment_conflict` blocked once in five runs on an overloaded machine.
 - A subscription still stops if reads bring over 4% of the cap while the outbox is full, or a new record on a full disk.
 - An upload of 0.3.0 of a multiple of 256 KiB can be published again, and the retry of any other is refused.
+- A power loss can undo the first mark of a record, so a `put` from a draft that outlives it does not conflict with a deletion ([read-marks.md](read-marks.md)).
+- Once, offline and with a cap of 3 MB, a pending `put` of a deleted record made a partial list show the device's own upload, which another device had replaced before that deletion.
 - A snapshot of a running process is not detected as a copy.
 - A blind `put` over the later record of a retained one is erased, also if its author saw that record in the history.
 - Two orders [share a branch](bug-two-orders-share-a-branch.md) in 1 of 16 million cases.
