@@ -1,6 +1,6 @@
 # Fragments as timed bursts
 
-This design is not in the product. It is part of [a patch of 0.3.0](../experiments/timed-bursts/run), which also has the scripts named here.
+0.5 has [a later form](link-bursts.md) of this design. This one is part of [a patch of 0.3.0](../experiments/timed-bursts/run), which also has the scripts named here.
 
 ## Problem
 

@@ -100,6 +100,7 @@ fn start_responder(credential: &Credential, beacon_listen: Option<SocketAddr>) -
                 Event::Message { id, mut bytes } => {
                     endpoint.send(id, Priority::Bulk, vec![0; bytes.get_u32() as usize].into())
                 }
+                Event::Burst { .. } => {}
                 Event::Disconnected { .. } => discovery.set_mode(DiscoveryMode::Searching),
             }
         }
@@ -113,7 +114,7 @@ impl Benchmark {
         match event {
             Event::Connected { id, .. } => self.connections.push(id),
             Event::Disconnected { id } => self.connections.retain(|&other| other != id),
-            Event::Message { .. } => {}
+            Event::Message { .. } | Event::Burst { .. } => {}
         }
         Ok(event)
     }
@@ -157,7 +158,7 @@ impl Benchmark {
                     response_count += outstanding.extract_if(.., |other| *other == id).take(1).count()
                 }
                 Event::Disconnected { id } => outstanding.retain(|&other| other != id),
-                Event::Connected { .. } => {}
+                Event::Connected { .. } | Event::Burst { .. } => {}
             }
         }
         let (seconds, counters) = (start_time.elapsed().as_secs_f64(), self.link.get_counters() - start_counters);

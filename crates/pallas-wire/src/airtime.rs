@@ -4,6 +4,9 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::ids::ConnectionId;
+use crate::time::Instant;
+
 /// The airtime of one byte, in nanoseconds. A station at 2 Mbit/s costs 25 times as much as one at 50 Mbit/s.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(from = "u32")]
@@ -80,6 +83,94 @@ impl Default for LinkAdvice {
     fn default() -> Self {
         Self { is_measured: false, slow_cost: None, dial_window: Self::MIN_DIAL_WINDOW }
     }
+}
+
+/// What the transport has measured of one connection.
+#[derive(Clone, Copy, Debug)]
+pub struct ConnectionMeasurements {
+    pub min_round_trip: Duration,
+    /// The shortest round trip of the last second.
+    pub recent_round_trip: Option<Duration>,
+    pub cost_sample: Option<CostSample>,
+}
+
+/// How far the bursts of one connection have advanced. The sizes include parity and repairs.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct BurstProgress {
+    /// The bytes that have arrived or been lost since the last report.
+    pub passed_bytes: u64,
+    /// The bytes that the sender still has to transmit.
+    pub remaining_bytes: u64,
+}
+
+/// The small packets of all devices since the transport started.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct PacketCounts {
+    /// Includes the lost ones.
+    pub total: u64,
+    pub lost: u64,
+    /// Those that their radio has repeated, or that have waited for the channel.
+    pub late: u64,
+}
+
+impl std::ops::Sub for PacketCounts {
+    type Output = Self;
+
+    fn sub(self, earlier: Self) -> Self {
+        Self { total: self.total - earlier.total, lost: self.lost - earlier.lost, late: self.late - earlier.late }
+    }
+}
+
+/// What the transport has measured of all connections together.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct LinkLoad {
+    /// How long packets wait for the link.
+    pub queue_delay: Duration,
+    pub waiting_handshake_count: usize,
+    pub packet_counts: PacketCounts,
+    /// The share of lost packets in bursts, which their radios repeat until they arrive.
+    pub burst_loss: f64,
+    /// Until then, the transport has extended the window of the current [`Frame`] by slots for replies.
+    pub slots_end: Instant,
+}
+
+/// Divides the link's time into periods, each of which starts with a window for short packets. Turns take the rest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Frame {
+    pub period: Duration,
+    pub window: Duration,
+}
+
+impl Frame {
+    /// Returns the start of the last window that does not start after `time`.
+    pub fn find_window_start(self, time: Instant) -> Instant {
+        Instant(self.period * (time.0.as_nanos() / self.period.as_nanos()) as u32)
+    }
+}
+
+/// When the gates of all devices let the packets pass that belong to no turn.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct GatePolicy {
+    /// The mean time between two packets of a device.
+    pub spacing: Duration,
+    /// The mean time between two requests of a device. Those that wait leave together.
+    pub pace: Duration,
+    /// Whether the retries of all devices at once could make the cell collapse.
+    pub is_crowded: bool,
+    /// A packet that is no reply waits for a window of this frame.
+    pub frame: Option<Frame>,
+    /// Whether replies wait for a window too.
+    pub defers_replies: bool,
+}
+
+/// What a server's state machine tells its transport about the link.
+#[derive(Clone, Debug, Default)]
+pub struct LinkPlan {
+    /// Whether replies are likely to queue, so that devices should not take them for lost.
+    pub is_congested: bool,
+    pub policy: GatePolicy,
+    /// When the first packet of each newly granted burst should arrive.
+    pub turn_starts: Vec<(ConnectionId, Instant)>,
 }
 
 /// Three packets, which yield a sample even if one is lost.

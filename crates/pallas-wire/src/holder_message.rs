@@ -74,7 +74,8 @@ impl HolderResponse {
         match self {
             Self::Capacity { .. } | Self::Stored { .. } | Self::Deleted { .. } => Priority::Write,
             Self::Data { .. } => Priority::Cancellable,
-            Self::Inventory { .. } | Self::Padding(_) => Priority::Bulk,
+            Self::Padding(_) => Priority::Granted,
+            Self::Inventory { .. } => Priority::Bulk,
         }
     }
 

@@ -138,6 +138,7 @@ impl Network {
                     Some(Input::Disconnected { connection: id })
                 }
             },
+            Event::Burst { .. } => None,
             Event::Disconnected { id } => {
                 active.connections.retain(|&other| other != id);
                 Some(Input::Disconnected { connection: id })

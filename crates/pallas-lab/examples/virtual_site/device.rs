@@ -120,6 +120,7 @@ impl DeviceNode {
     fn handle_event(&mut self, event: pallas_net::Event) {
         let input = match event {
             pallas_net::Event::Connected { id, peer, .. } => Input::Connected { connection: id, server: *peer },
+            pallas_net::Event::Burst { .. } => return,
             pallas_net::Event::Disconnected { id } => Input::Disconnected { connection: id },
             pallas_net::Event::Message { id, bytes } => {
                 let message = ServerMessage::decode(&bytes).unwrap();

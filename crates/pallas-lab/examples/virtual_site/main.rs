@@ -12,6 +12,8 @@ mod report;
 mod server;
 mod site;
 mod store;
+#[cfg(test)]
+mod tests;
 
 use std::time::Duration;
 
@@ -48,7 +50,7 @@ struct Options {
     slow: Vec<(usize, BitRate)>,
     #[arg(long, default_value_t = 50)]
     history_mb: usize,
-    /// Writes and reads a second, together
+    /// Writes and reads a second, together, until the first period of --serve
     #[arg(long, default_value_t = 600.0)]
     load: f64,
     /// Serve each of these loads for one period, in place of a rebuild
@@ -62,6 +64,9 @@ struct Options {
     /// Time after which the rebuild is abandoned
     #[arg(long, default_value = "300s", value_parser = humantime::parse_duration)]
     timeout: Duration,
+    /// End the run once the site is ready
+    #[arg(long)]
+    skip_drain: bool,
     /// Print the use of the link at this interval
     #[arg(long, value_parser = humantime::parse_duration)]
     timeline: Option<Duration>,

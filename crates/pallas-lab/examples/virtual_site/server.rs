@@ -12,6 +12,7 @@ use pallas_server_core::archive::worker::run_work;
 use pallas_server_core::archive::{AdminRequest, ArchiveConfig, ArchiveEffect, ArchiveEvent, RequestId};
 use pallas_server_core::merge_policy::MergePolicy;
 use pallas_server_core::{Effect, Event, GenesisState, Server, ServerConfig, ServerState};
+use pallas_wire::ids::ConnectionId;
 use pallas_wire::message::DeviceMessage;
 use pallas_wire::time::Instant;
 use parking_lot::Mutex;
@@ -132,31 +133,31 @@ impl ServerNode {
 
     fn decode_event(&mut self, event: pallas_net::Event) -> Event {
         match event {
-            pallas_net::Event::Connected { id, peer, .. } => {
-                self.machine.record_waiting_handshakes(self.endpoint.count_waiting_handshakes());
-                Event::Connected { connection: id, peer: *peer }
-            }
+            pallas_net::Event::Connected { id, peer, .. } => Event::Connected { connection: id, peer: *peer },
             pallas_net::Event::Disconnected { id } => Event::Disconnected { connection: id },
+            pallas_net::Event::Burst { id, progress } => {
+                self.record_measurements(id);
+                self.machine.record_burst_progress(self.get_time(), id, progress);
+                Event::Timer
+            }
             pallas_net::Event::Message { id, bytes } => {
-                if let Some(round_trip) = self.endpoint.get_min_round_trip(id) {
-                    self.machine.record_round_trip(id, round_trip);
-                }
-                if let Some(round_trip) = self.endpoint.get_recent_round_trip(id) {
-                    self.machine.record_recent_round_trip(id, round_trip);
-                }
-                if let Some(sample) = self.endpoint.take_cost_sample(id) {
-                    self.machine.record_link_cost(self.get_time(), id, sample);
-                }
+                self.record_measurements(id);
                 Event::Message { connection: id, message: DeviceMessage::decode(&bytes).unwrap() }
             }
         }
     }
 
+    fn record_measurements(&mut self, id: ConnectionId) {
+        if let Some(measurements) = self.endpoint.take_measurements(id) {
+            self.machine.record_measurements(self.get_time(), id, measurements);
+        }
+    }
+
     fn handle_event(&mut self, event: Event) {
         let now = self.get_time();
-        self.machine.record_queue_delay(now, self.endpoint.get_queue_delay());
+        self.machine.record_link_load(now, self.endpoint.get_link_load());
         self.machine.handle(now, event);
-        self.endpoint.set_congested(self.machine.expects_congestion());
+        self.endpoint.apply_link_plan(self.start_time, self.machine.take_link_plan());
         while let Some(effect) = self.machine.poll_effect() {
             let completion = self.run_effect(effect);
             self.completions.extend(completion.map(|event| (now + COMPLETION_DELAY, event)));

@@ -132,8 +132,10 @@ impl Site {
                     let device = device.lock();
                     device.pending_writes.values().all(|&index| device.writes[index].0 > serving_time)
                 };
-                wait_until(|| self.iter_devices_in_range().all(is_drained)).await;
-                times.drain = Some(serving_time.elapsed());
+                if !self.options.skip_drain {
+                    wait_until(|| self.iter_devices_in_range().all(is_drained)).await;
+                    times.drain = Some(serving_time.elapsed());
+                }
             }
         );
     }

@@ -148,7 +148,7 @@ pub fn receive_messages(
     connection: &Connection,
     budget: &Semaphore,
 ) -> impl stream::Stream<Item = Result<(Bytes, Option<CostSample>), ConnectionFailure>> {
-    let meter = Arc::new(Mutex::new(BurstMeter::default()));
+    let meter = Arc::new(Mutex::new(BurstMeter::for_streams()));
     stream::try_unfold(meter, move |meter| async move {
         Ok(Some((read_message(connection, connection.accept_uni().await?, budget, meter.clone()), meter)))
     })

@@ -15,6 +15,10 @@ const SHORT_RUN_BYTES: u64 = 1_000;
 /// Five gaps. An aggregate frame lasts at most 5.5 ms, so below 13 Mbit/s such a run spans two of them.
 const LONG_RUN_BYTES: u64 = 6_500;
 
+/// A sample of one aggregate frame shows only that its sender has at least the rate which fits it into one. With this
+/// many bytes, that is a third of 50 Mbit/s.
+const MIN_LONE_FRAME_BYTES: u64 = 11_000;
+
 const MAX_AGGREGATE_AIRTIME: Duration = Duration::from_millis(6);
 /// The packets of one aggregate frame are read within this time.
 const MAX_AGGREGATE_SPREAD: Duration = Duration::from_micros(200);
@@ -30,9 +34,15 @@ const MIN_BURST_MESSAGE_BYTES: u64 = 2_800;
 pub struct BurstMeter {
     meter: Option<DispersionMeter>,
     end_offset: u64,
+    has_streams: bool,
 }
 
 impl BurstMeter {
+    /// Returns a meter for QUIC streams, whose probes are shorter than [`MIN_LONE_FRAME_BYTES`].
+    pub fn for_streams() -> Self {
+        Self { has_streams: true, ..Self::default() }
+    }
+
     /// Records a chunk that extends its message by `added_bytes`.
     pub fn record_chunk(&mut self, now: Instant, min_round_trip: Duration, starts_message: bool, added_bytes: u64) {
         self.meter.take_if(|meter| {
@@ -46,7 +56,7 @@ impl BurstMeter {
     }
 
     pub fn finish_message(&mut self, byte_count: u64) -> Option<CostSample> {
-        let sample = self.meter.as_ref()?.get_sample();
+        let sample = self.meter.as_ref()?.get_sample(if self.has_streams { 0 } else { MIN_LONE_FRAME_BYTES });
         self.meter.take_if(|meter| byte_count < MIN_BURST_MESSAGE_BYTES || meter.cheapest_long_run.is_some());
         sample
     }
@@ -61,6 +71,8 @@ struct DispersionMeter {
     cheapest_long_run: Option<Run>,
     /// The most bytes that have arrived together with an earlier packet.
     max_aggregated_bytes: u64,
+    /// The arrival time and end offset of the last packet of each aggregate frame, after the start of the first.
+    frame_ends: Vec<(Instant, u64)>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -77,6 +89,7 @@ impl DispersionMeter {
             cheapest_short_run: None,
             cheapest_long_run: None,
             max_aggregated_bytes: 0,
+            frame_ends: Vec::new(),
         }
     }
 
@@ -86,6 +99,12 @@ impl DispersionMeter {
             return;
         }
         self.arrivals.push_back((now, end_offset));
+        if self.frame_ends.is_empty() {
+            self.frame_ends.push((now, end_offset.saturating_sub(PACKET_BYTES)));
+        } else {
+            self.frame_ends.pop_if(|(time, _)| now - *time <= MAX_AGGREGATE_SPREAD);
+        }
+        self.frame_ends.push((now, end_offset));
         while self.arrivals.get(1).is_some_and(|&(_, offset)| end_offset - offset >= LONG_RUN_BYTES) {
             self.arrivals.pop_front();
         }
@@ -113,7 +132,26 @@ impl DispersionMeter {
         }
     }
 
-    fn get_sample(&self) -> Option<CostSample> {
+    fn find_max_frame_bytes(&self) -> u64 {
+        self.frame_ends.windows(2).map(|pair| pair[1].1 - pair[0].1).max().unwrap_or(0)
+    }
+
+    /// Above 13 Mbit/s, a whole run arrives in one aggregate frame. The gaps between full frames still show the rate.
+    fn measure_frames(&self) -> Option<ByteCost> {
+        let frames =
+            Vec::from_iter(self.frame_ends.windows(2).map(|pair| (pair[1].0 - pair[0].0, pair[1].1 - pair[0].1)));
+        let full_bytes = Some(self.find_max_frame_bytes()).filter(|&bytes| bytes >= LONG_RUN_BYTES)?;
+        let gaps = frames[1..].iter().filter(|&&(gap, _)| gap < self.pause_threshold);
+        let mut costs = Vec::from_iter(gaps.map(|&(gap, bytes)| ByteCost::from_transfer(bytes, gap)));
+        costs.sort_unstable();
+        let median = *costs.get(costs.len().checked_sub(1)? / 2)?;
+        Some(median.min(ByteCost::from_transfer(full_bytes + PACKET_BYTES, MAX_AGGREGATE_AIRTIME)))
+    }
+
+    fn get_sample(&self, min_lone_frame_bytes: u64) -> Option<CostSample> {
+        if let Some(cost) = self.measure_frames() {
+            return Some(CostSample { cost, kind: SampleKind::Long });
+        }
         let run = self.cheapest_long_run.or(self.cheapest_short_run)?;
         // However long other senders hold the channel between two frames, the size of a frame bounds the cost.
         let frame_cost = ByteCost::from_transfer(self.max_aggregated_bytes + PACKET_BYTES, MAX_AGGREGATE_AIRTIME);
@@ -122,6 +160,9 @@ impl DispersionMeter {
         }
         let kind = match self.cheapest_long_run {
             _ if run.has_pause => SampleKind::UpperBound,
+            Some(_) if (LONG_RUN_BYTES..min_lone_frame_bytes).contains(&self.find_max_frame_bytes()) => {
+                SampleKind::Short
+            }
             Some(_) => SampleKind::Long,
             None => SampleKind::Short,
         };
@@ -139,7 +180,7 @@ mod tests {
         for (number, microseconds) in arrivals {
             meter.record_packet(start + Duration::from_micros(microseconds), (number + 1) * 1400);
         }
-        meter.get_sample().map(|sample| (sample.cost.get_airtime(1400).as_micros(), sample.kind))
+        meter.get_sample(MIN_LONE_FRAME_BYTES).map(|sample| (sample.cost.get_airtime(1400).as_micros(), sample.kind))
     }
 
     #[test]

@@ -9,7 +9,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::TryStreamExt;
 use futures_util::future::join_all;
-use pallas_wire::airtime::{CostSample, LinkAdvice};
+use pallas_wire::airtime::{BurstProgress, ConnectionMeasurements, CostSample, LinkAdvice, LinkLoad, LinkPlan};
+use pallas_wire::compatibility::Release;
 use pallas_wire::identity::{Peer, Role, Site};
 use pallas_wire::ids::ConnectionId;
 use pallas_wire::message::OutgoingMessage;
@@ -50,9 +51,23 @@ static NEXT_CONNECTION_ID: AtomicU64 = AtomicU64::new(1);
 /// Each connection yields one `Connected`, then its messages, then one `Disconnected`.
 #[derive(Debug)]
 pub enum Event {
-    Connected { id: ConnectionId, peer: Box<Peer>, address: SocketAddr },
-    Message { id: ConnectionId, bytes: Bytes },
-    Disconnected { id: ConnectionId },
+    Connected {
+        id: ConnectionId,
+        peer: Box<Peer>,
+        address: SocketAddr,
+    },
+    Message {
+        id: ConnectionId,
+        bytes: Bytes,
+    },
+    /// On a server: packets of a burst have arrived. Its messages follow once it is complete.
+    Burst {
+        id: ConnectionId,
+        progress: BurstProgress,
+    },
+    Disconnected {
+        id: ConnectionId,
+    },
 }
 
 struct OpenConnection {
@@ -113,9 +128,10 @@ impl ConnectionTable {
         let Some(peer) = super::tls::get_peer(&connection, &self.site) else { return };
         let id = ConnectionId(NEXT_CONNECTION_ID.fetch_add(1, Ordering::Relaxed));
         let (address, sends_keep_alives) = (connection.remote_address(), peer.role == Role::Server);
-        let Some(exchange) = Exchange::open(self.socket.clone(), &connection) else {
+        let Some(exchange) = Exchange::open(self.socket.clone(), &connection, peer.release >= Release::V0_5) else {
             return connection.close(CLOSE_CODE, b"");
         };
+        let exchange_queue = exchange.queue.clone();
         let (queue, transmitter) = connection::create_send_queue();
         let (_close_guard, close_request) = oneshot::channel();
         self.connections.lock().insert(
@@ -123,7 +139,7 @@ impl ConnectionTable {
             OpenConnection {
                 connection: connection.clone(),
                 queue,
-                exchange_queue: exchange.queue.clone(),
+                exchange_queue: exchange_queue.clone(),
                 last_transfer_time: None,
                 cost_sample: None,
                 _close_guard,
@@ -142,7 +158,7 @@ impl ConnectionTable {
             result = self.deliver_messages(id, &connection, close_request) => result,
             result = self.run_exchange(id, exchange) => result,
             result = status_query::answer_queries(&connection, || self.status_handler.lock().clone()) => result,
-            failure = self.monitor_liveness(id, &connection, sends_keep_alives) => Err(failure),
+            failure = self.monitor_liveness(id, &connection, &exchange_queue, sends_keep_alives) => Err(failure),
         };
         tracing::debug!(connection = id.0, ?result, "disconnected");
         if matches!(result, Err(ConnectionFailure::Unresponsive)) && !sends_keep_alives {
@@ -171,9 +187,7 @@ impl ConnectionTable {
         let budget = Semaphore::new(MAX_QUEUED_BYTES);
         let delivery =
             connection::receive_messages(connection, &budget).try_for_each(|(bytes, cost_sample)| async move {
-                if cost_sample.is_some() {
-                    self.connections.lock().entry(id).and_modify(|open| open.cost_sample = cost_sample);
-                }
+                self.record_cost_sample(id, cost_sample);
                 self.emit_message(id, bytes).await;
                 Ok(())
             });
@@ -186,9 +200,20 @@ impl ConnectionTable {
 
     async fn run_exchange(&self, id: ConnectionId, mut exchange: Exchange) -> Result<(), ConnectionFailure> {
         loop {
-            for bytes in exchange.run_step(&self.statistics, &self.queue_monitor).await? {
+            let arrivals = exchange.run_step(&self.statistics, &self.queue_monitor).await?;
+            self.record_cost_sample(id, arrivals.cost_sample);
+            if let Some(progress) = arrivals.progress {
+                self.emit_event(Event::Burst { id, progress }).await;
+            }
+            for bytes in arrivals.messages {
                 self.emit_message(id, bytes).await;
             }
+        }
+    }
+
+    fn record_cost_sample(&self, id: ConnectionId, sample: Option<CostSample>) {
+        if sample.is_some() {
+            self.connections.lock().entry(id).and_modify(|open| open.cost_sample = sample);
         }
     }
 
@@ -204,9 +229,10 @@ impl ConnectionTable {
         &self,
         id: ConnectionId,
         connection: &Connection,
+        queue: &ExchangeQueue,
         sends_keep_alives: bool,
     ) -> ConnectionFailure {
-        let mut liveness = Liveness::default();
+        let mut liveness = Liveness::with_random_phase();
         let (mut counted_sent, mut counted_received) = (0, 0);
         loop {
             let discard_keep_alives = async { while connection.read_datagram().await.is_ok() {} };
@@ -219,13 +245,21 @@ impl ConnectionTable {
             self.statistics.lock().received_packets +=
                 counts.received - std::mem::replace(&mut counted_received, counts.received);
             if let Some(open) = self.connections.lock().get_mut(&id)
-                && open.queue.get_queued_bytes() >= MIN_TRANSFER_BYTES
+                && (queue.take_burst_activity() || open.queue.get_queued_bytes() >= MIN_TRANSFER_BYTES)
             {
                 open.last_transfer_time = Some(Instant::now());
             }
+            if queue.has_contact.swap(false, Ordering::Relaxed) {
+                liveness.record_exchange_contact();
+            }
             match liveness.check(counts, self.get_keep_alive_factor(id)) {
                 Verdict::Unresponsive => return ConnectionFailure::Unresponsive,
-                Verdict::KeepAliveDue if sends_keep_alives => send_keep_alive(connection),
+                Verdict::KeepAliveDue if sends_keep_alives => {
+                    // QUIC would repeat a packet that waits at the gate.
+                    let send_time = queue.gate.lock().get_send_time(Instant::now());
+                    tokio::time::sleep_until(send_time).await;
+                    send_keep_alive(connection);
+                }
                 Verdict::KeepAliveDue | Verdict::Alive => {}
             }
         }
@@ -360,9 +394,20 @@ impl Endpoint {
         }
     }
 
-    /// While `is_congested` holds, peers wait longer before they repeat a small message.
-    pub fn set_congested(&self, is_congested: bool) {
-        self.0.table.socket.service_time.is_congested.store(is_congested, std::sync::atomic::Ordering::Relaxed);
+    /// On a server, applies `plan` to the messages that are sent from now on. Its times count from `origin`.
+    pub fn apply_link_plan(&self, origin: Instant, plan: LinkPlan) {
+        let table = &self.0.table;
+        table.socket.service_time.is_congested.store(plan.is_congested, Ordering::Relaxed);
+        let mut link_state = table.socket.link_state.lock();
+        (link_state.policy, link_state.origin) = (plan.policy, origin);
+        drop(link_state);
+        for (id, start_time) in plan.turn_starts {
+            table
+                .connections
+                .lock()
+                .entry(id)
+                .and_modify(|open| open.exchange_queue.set_turn_start(origin + start_time.0));
+        }
     }
 
     /// Returns whether the connections together may have more bytes in flight than a Wi-Fi link can queue. One slow
@@ -388,9 +433,15 @@ impl Endpoint {
         *self.0.table.link_advice.lock() = advice;
     }
 
-    /// Returns the link cost that the last message of several packets has shown, once.
-    pub fn take_cost_sample(&self, id: ConnectionId) -> Option<CostSample> {
-        self.0.table.connections.lock().get_mut(&id)?.cost_sample.take()
+    /// Returns what the packets of connection `id` have shown. Each cost sample is returned once.
+    pub fn take_measurements(&self, id: ConnectionId) -> Option<ConnectionMeasurements> {
+        let mut connections = self.0.table.connections.lock();
+        let OpenConnection { connection, exchange_queue, cost_sample, .. } = connections.get_mut(&id)?;
+        Some(ConnectionMeasurements {
+            min_round_trip: exchange_queue.min_round_trip.lock().get_minimum().unwrap_or_else(|| connection.min_rtt()),
+            recent_round_trip: exchange_queue.get_recent_round_trip(),
+            cost_sample: cost_sample.take(),
+        })
     }
 
     /// On a device, names the connection to the server that it obeys. The others get fewer keep-alives.
@@ -401,30 +452,23 @@ impl Endpoint {
         }
     }
 
-    /// Returns how many devices wait for the grant of a handshake.
-    pub fn count_waiting_handshakes(&self) -> usize {
-        self.0.table.admission.count_waiting_devices()
-    }
-
-    /// Returns how long the packets of all connections wait for the link.
-    pub fn get_queue_delay(&self) -> Duration {
-        self.0.table.queue_monitor.get_delay(Instant::now())
-    }
-
-    /// Returns the shortest recent round trip of the connection's exchange.
-    pub fn get_recent_round_trip(&self, id: ConnectionId) -> Option<Duration> {
-        self.0.table.connections.lock().get(&id)?.exchange_queue.get_recent_round_trip()
-    }
-
-    pub fn get_min_round_trip(&self, id: ConnectionId) -> Option<Duration> {
-        let connections = self.0.table.connections.lock();
-        let OpenConnection { connection, exchange_queue, .. } = connections.get(&id)?;
-        exchange_queue.min_round_trip.lock().get_minimum().or_else(|| Some(connection.min_rtt()))
+    pub fn get_link_load(&self) -> LinkLoad {
+        let (table, link_state) = (&self.0.table, self.0.table.socket.link_state.lock());
+        LinkLoad {
+            queue_delay: table.queue_monitor.get_delay(Instant::now()),
+            waiting_handshake_count: table.admission.count_waiting_devices(),
+            packet_counts: link_state.packet_counts,
+            burst_loss: link_state.burst_loss,
+            slots_end: link_state.get_slots_end(),
+        }
     }
 
     /// Discards the undelivered messages of connection `id` that have [`Priority::Cancellable`].
     pub fn cancel_messages(&self, id: ConnectionId) {
-        self.0.table.connections.lock().entry(id).and_modify(|open| open.queue.cancel_messages());
+        self.0.table.connections.lock().entry(id).and_modify(|open| {
+            open.queue.cancel_messages();
+            open.exchange_queue.cancel_blocks();
+        });
     }
 
     /// Closes a connection after a short wait for its queued messages. [`Event::Disconnected`] follows.

@@ -15,6 +15,7 @@ pub const IDLE_TIMEOUT: Duration = Duration::from_secs(80);
 
 /// With its retransmissions on a lossy link, an idle device still averages less than one packet in 20 s.
 const KEEP_ALIVE_CHECKS: usize = 25;
+const MAX_ADVANCE_CHECKS: usize = 18;
 /// Multiplies the keep-alive interval of a connection other than the certified one, so that a standby adds little traffic.
 pub const MAX_KEEP_ALIVE_FACTOR: usize = 3;
 const UNRESPONSIVE_CHECKS: usize = 4;
@@ -41,12 +42,24 @@ pub struct Liveness {
     last_contact: PacketCounts,
     silent_checks: usize,
     unanswered_checks: usize,
+    /// By how many checks the first keep-alive is early.
+    advance_checks: usize,
 }
 
 impl Liveness {
+    /// A site connects within seconds, and its keep-alives must not all meet.
+    pub fn with_random_phase() -> Self {
+        Self { advance_checks: rand::random_range(0..MAX_ADVANCE_CHECKS), ..Self::default() }
+    }
+
+    /// Records that a packet of the exchange has arrived. QUIC's own may be lost to an overload.
+    pub fn record_exchange_contact(&mut self) {
+        self.unanswered_checks = 0;
+    }
+
     pub fn check(&mut self, counts: PacketCounts, interval_factor: usize) -> Verdict {
         if counts.received != self.last_contact.received {
-            *self = Self { last_contact: counts, ..Self::default() };
+            *self = Self { last_contact: counts, advance_checks: self.advance_checks, ..Self::default() };
             return Verdict::Alive;
         }
         let unanswered_packets = counts.sent - self.last_contact.sent;
@@ -54,8 +67,10 @@ impl Liveness {
         self.unanswered_checks += usize::from(unanswered_packets > 1);
         if self.unanswered_checks >= UNRESPONSIVE_CHECKS && unanswered_packets >= RETRANSMISSION_PACKETS {
             Verdict::Unresponsive
-        } else if self.silent_checks >= KEEP_ALIVE_CHECKS * interval_factor.clamp(1, MAX_KEEP_ALIVE_FACTOR) {
-            self.silent_checks = 0;
+        } else if self.silent_checks + self.advance_checks
+            >= KEEP_ALIVE_CHECKS * interval_factor.clamp(1, MAX_KEEP_ALIVE_FACTOR)
+        {
+            (self.silent_checks, self.advance_checks) = (0, 0);
             Verdict::KeepAliveDue
         } else {
             Verdict::Alive

@@ -1,10 +1,13 @@
 //! Authenticated QUIC connections that carry byte messages.
 
+mod burst;
 mod congestion;
 mod connection;
 mod dispersion;
 mod endpoint;
 mod exchange;
+mod gate;
+mod link_state;
 mod liveness;
 mod queue_monitor;
 pub mod quic;

@@ -7,10 +7,12 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
+use parking_lot::Mutex;
 use quinn::udp::{RecvMeta, Transmit};
 use quinn::{AsyncUdpSocket, UdpPoller};
 use tokio::sync::mpsc;
 
+use super::link_state::LinkState;
 use super::router::Router;
 use super::service_time::ServiceTime;
 use crate::discovery_packet::Packet;
@@ -30,19 +32,25 @@ pub struct SharedSocket {
     packets: mpsc::Sender<ReceivedPacket>,
     pub router: Router,
     pub service_time: Arc<ServiceTime>,
+    pub link_state: Mutex<LinkState>,
 }
 
 impl SharedSocket {
     pub fn new(inner: Arc<dyn AsyncUdpSocket>, packets: mpsc::Sender<ReceivedPacket>) -> Self {
-        Self { inner, packets, router: Router::default(), service_time: Arc::default() }
+        Self { inner, packets, router: Router::default(), service_time: Arc::default(), link_state: Mutex::default() }
     }
 
     /// Sends without waiting. A failure counts as packet loss, because discovery repeats its packets.
     pub fn send_packet(&self, packet: &Packet, destination: SocketAddr, src_ip: Option<IpAddr>) {
         let transmit = Transmit { destination, ecn: None, contents: &packet.encode(), segment_size: None, src_ip };
-        if let Err(error) = self.inner.try_send(&transmit) {
+        if let Err(error) = self.try_send(&transmit) {
             tracing::debug!(%destination, %error, "cannot send a discovery packet");
         }
+    }
+
+    /// Sends what has passed its gate.
+    pub fn send_now(&self, transmit: &Transmit) -> io::Result<()> {
+        self.inner.try_send(transmit)
     }
 
     /// Waits until the runtime has registered the new socket as writable; earlier packets would be dropped.
@@ -76,7 +84,7 @@ impl AsyncUdpSocket for SharedSocket {
     }
 
     fn try_send(&self, transmit: &Transmit) -> io::Result<()> {
-        self.inner.try_send(transmit)
+        if self.router.hold_datagrams(transmit) { Ok(()) } else { self.inner.try_send(transmit) }
     }
 
     fn local_addr(&self) -> io::Result<SocketAddr> {

@@ -167,6 +167,9 @@ impl Leadership {
             .iter()
             .filter(|member| self.roster.is_heartbeat_due(context.now, member))
             .count();
+        // The windows of a frame are short, so each gets its share of the answers.
+        let has_frame = context.link.scheduler.get_reserved_frame().is_some();
+        self.roster.spread_heartbeats(if has_frame { self.list_monitored_members().len() } else { 0 });
         if due_count > 0 && self.heartbeat_time.is_none() {
             // The answers of hidden stations get through only between two turns.
             let is_deferred = due_count > GENESIS_VOTER_COUNT && !self.is_restored();

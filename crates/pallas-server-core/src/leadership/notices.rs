@@ -30,6 +30,8 @@ const FIRST_WRITE_OVERHEAD: Duration = Duration::from_micros(1_100);
 /// The same for a notice and an inquiry.
 const NOTICE_BYTES: u64 = 600;
 const NOTICE_OVERHEAD: Duration = Duration::from_micros(500);
+/// Hidden stations can use only this fraction of the airtime, and collapse before their first writes slow the notices.
+const HIDDEN_NOTICE_MULTIPLE: u32 = 7;
 /// The airtime of the first writes that may be requested at once. More would overflow the link's queue.
 const MAX_FIRST_WRITE_BURST: Duration = Duration::from_millis(20);
 
@@ -119,6 +121,8 @@ impl Notices {
         {
             if self.current.state == SiteState::Serving {
                 let airtime = context.get_link_cost(connection).get_airtime(NOTICE_BYTES) + NOTICE_OVERHEAD;
+                let airtime =
+                    airtime * if context.link.has_hidden_stations(context.now) { HIDDEN_NOTICE_MULTIPLE } else { 1 };
                 self.link_busy_until = self.link_busy_until.max(context.now) + airtime;
             }
             self.send_notice(context, roster, connection);

@@ -10,7 +10,7 @@ use rustc_hash::FxHashMap;
 /// A device is slow if it costs more than this multiple of the site's base cost.
 const SLOW_COST_RATIO: f64 = 3.0;
 /// A sample that differs from the estimate by more than this factor is an outlier.
-pub(super) const OUTLIER_RATIO: f64 = 2.5;
+pub(super) const OUTLIER_RATIO: f64 = 3.0;
 /// Once this many devices in a row have become slow, the whole site has changed, as when an access point fails.
 const RESET_SLOWDOWN_COUNT: u32 = 3;
 /// A fast device whose messages all arrive with pauses may have become slow.
@@ -24,6 +24,7 @@ const MIN_COSTLY_PROBE_AIRTIME: Duration = Duration::from_micros(1_500);
 const MAX_MESSAGE_AIRTIME: Duration = Duration::from_millis(40);
 /// The base cost is computed again once this share of the devices has been sampled.
 const BASE_COST_REFRESH_DIVISOR: usize = 8;
+const MIN_BASE_COST_DEVICES: usize = 5;
 
 /// What supports an estimate, weakest first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -119,10 +120,10 @@ impl LinkCosts {
         if let Some(Estimate { cost, evidence: Evidence::LongSample, outlier: None, .. }) = self.estimates.get(&holder)
             && sample.kind == SampleKind::Long
         {
-            if sample.cost.get_ratio(*cost) > OUTLIER_RATIO {
-                self.slowdown_count += 1;
-            } else if sample.cost.get_ratio(self.base_cost) <= OUTLIER_RATIO {
+            if sample.cost.get_ratio(self.base_cost) <= OUTLIER_RATIO {
                 self.slowdown_count = 0;
+            } else if sample.cost.get_ratio(*cost) > OUTLIER_RATIO {
+                self.slowdown_count += 1;
             }
         }
         let estimate =
@@ -170,6 +171,22 @@ impl LinkCosts {
     pub fn get_cost(&self, holder: HolderId) -> ByteCost {
         let estimate = self.estimates.get(&holder);
         estimate.map_or(self.get_untried_cost(), |estimate| estimate.cost)
+    }
+
+    /// Like [`Self::get_cost`], but rounded to the base cost if it is near. Small differences are mostly noise.
+    pub fn get_rounded_cost(&self, holder: HolderId) -> ByteCost {
+        let cost = self.get_cost(holder);
+        let is_usual = cost.max(self.base_cost).get_ratio(cost.min(self.base_cost)) <= SLOW_COST_RATIO;
+        if is_usual { self.base_cost } else { cost }
+    }
+
+    /// Returns whether so many devices are measured that the base cost is that of a good signal.
+    pub fn has_base_cost(&self) -> bool {
+        self.estimates
+            .values()
+            .filter(|estimate| estimate.evidence == Evidence::LongSample)
+            .nth(MIN_BASE_COST_DEVICES)
+            .is_some()
     }
 
     /// Unlike [`Self::get_cost`], this expects an unmeasured device to be like the others that were measured lately.

@@ -1,23 +1,33 @@
 //! The one owner of the link's time. Every bulk transfer, in either direction, runs in a *turn* that it grants.
 //!
 //! The owner of a transfer calls [`Link::poll_grant`] until it gets a [`Grant`], and then [`Link::start_turn`]. It
-//! reports the turn's progress and end to [`Link::scheduler`].
+//! reports the turn's progress and end to [`Link::scheduler`]. All other packets follow the [`LinkPlan`], which the
+//! transport passes to the gate of each device.
 
+mod contention;
 pub mod costs;
 #[cfg(any(test, feature = "simulation"))]
 pub mod link_model;
 mod queue;
 pub mod scheduler;
 
-use pallas_wire::airtime::{ByteCost, CostSample, SampleKind};
+use std::time::Duration;
+
+use pallas_wire::airtime::{ByteCost, CostSample, GatePolicy, LinkLoad, LinkPlan, SampleKind};
 use pallas_wire::stripe::HolderId;
 use pallas_wire::time::Instant;
 
+use self::contention::Contention;
 use self::costs::{LinkCosts, OUTLIER_RATIO};
 use self::queue::TransferQueue;
 pub use self::queue::{Class, Flow, Transfer};
 pub use self::scheduler::TurnId;
 use self::scheduler::{AirtimeScheduler, TurnRequest};
+
+/// From this many devices on, each one is cautious with its retries.
+const MIN_CROWDED_DEVICES: usize = 64;
+/// A radio gives up a single packet within about this time. An earlier one would form an aggregate with it.
+const HIDDEN_PACKET_SPACING: Duration = Duration::from_millis(12);
 
 /// The permission to start one turn at once.
 #[derive(Clone, Copy, Debug)]
@@ -34,13 +44,15 @@ pub struct Link {
     pub costs: LinkCosts,
     pub scheduler: AirtimeScheduler,
     queue: TransferQueue,
+    contention: Contention,
 }
 
 impl Link {
     /// Submits `transfer` to the queue, or renews it there. Returns its grant, or the time at which to poll again.
     /// A transfer that is not polled at that time leaves the queue.
     pub fn poll_grant(&mut self, now: Instant, transfer: Transfer) -> Result<Grant, Instant> {
-        let (transfer, cost) = (self.queue.apply_inheritance(now, transfer), self.costs.get_cost(transfer.holder));
+        let (transfer, cost) =
+            (self.queue.apply_inheritance(now, transfer), self.costs.get_rounded_cost(transfer.holder));
         let earliest_time = self.queue.find_earliest_time(transfer.class);
         let result = self.scheduler.request_turn(now, TurnRequest::new(transfer, cost), earliest_time);
         match result {
@@ -61,8 +73,42 @@ impl Link {
         self.queue.inherit_class(now, flow, class);
     }
 
+    pub fn has_hidden_stations(&self, now: Instant) -> bool {
+        self.contention.has_hidden_stations(now)
+    }
+
+    pub fn record_load(&mut self, now: Instant, load: LinkLoad) {
+        self.scheduler.waiting_handshake_count = load.waiting_handshake_count;
+        self.scheduler.record_slots_end(load.slots_end);
+        self.scheduler.record_queue_delay(now, load.queue_delay);
+        self.contention.record_load(now, load, self.scheduler.count_devices(), self.scheduler.is_restoring);
+        self.scheduler.set_hidden_stations(self.contention.has_hidden_stations(now));
+    }
+
+    /// Returns what the gates of the devices must do from `now` on.
+    pub fn take_plan(&mut self, now: Instant, is_restoring: bool) -> LinkPlan {
+        self.scheduler.is_restoring = is_restoring;
+        let (frame, defers_replies) = (self.scheduler.get_frame(), self.scheduler.defers_replies(now));
+        let spacing = if self.contention.has_hidden_stations(now) { HIDDEN_PACKET_SPACING } else { Duration::ZERO };
+        let policy = GatePolicy {
+            is_crowded: self.scheduler.count_devices() >= MIN_CROWDED_DEVICES,
+            spacing,
+            pace: self.contention.get_pace(now),
+            frame,
+            defers_replies,
+        };
+        LinkPlan { is_congested: false, policy, turn_starts: std::mem::take(&mut self.scheduler.turn_starts) }
+    }
+
     pub fn record_cost(&mut self, now: Instant, holder: HolderId, sample: CostSample) {
         let previous_cost = self.costs.get_cost(holder);
+        // Among the handshakes of a whole site, any device can look slow.
+        if self.scheduler.has_handshakes(now)
+            && sample.cost.get_ratio(previous_cost) > OUTLIER_RATIO
+            && self.costs.has_base_cost()
+        {
+            return;
+        }
         if self.costs.record_sample(now, holder, sample) {
             self.scheduler.forget_rates();
         } else if self.costs.get_cost(holder).get_ratio(previous_cost) > OUTLIER_RATIO {

@@ -83,6 +83,7 @@ pub struct Roster {
     arrivals: Vec<Member>,
     queued_heartbeats: VecDeque<(Instant, Member)>,
     last_heartbeat_slot: Instant,
+    heartbeat_spacing: Duration,
 }
 
 impl Roster {
@@ -98,6 +99,7 @@ impl Roster {
             arrivals: Vec::new(),
             queued_heartbeats: VecDeque::new(),
             last_heartbeat_slot: Instant::default(),
+            heartbeat_spacing: HEARTBEAT_SPACING,
         }
     }
 
@@ -266,6 +268,13 @@ impl Roster {
         }
     }
 
+    /// Spreads the heartbeats of `member_count` members over most of their interval. With 0, they leave close together.
+    pub fn spread_heartbeats(&mut self, member_count: usize) {
+        let spacing = (HEARTBEAT_INTERVAL * 3 / 4).checked_div(member_count as u32);
+        self.heartbeat_spacing =
+            spacing.map_or(HEARTBEAT_SPACING, |spacing| spacing.clamp(HEARTBEAT_SPACING, HEARTBEAT_BURST));
+    }
+
     pub fn is_heartbeat_due(&self, now: Instant, member: &Member) -> bool {
         let is_due =
             |contact: &Contact| contact.is_online && contact.ping.is_none() && contact.next_heartbeat_at <= now;
@@ -291,7 +300,8 @@ impl Roster {
             return;
         }
         self.last_heartbeat_slot =
-            self.last_heartbeat_slot.max(Instant(context.now().0.saturating_sub(HEARTBEAT_BURST))) + HEARTBEAT_SPACING;
+            self.last_heartbeat_slot.max(Instant(context.now().0.saturating_sub(HEARTBEAT_BURST)))
+                + self.heartbeat_spacing;
         let sent_at = self.last_heartbeat_slot.max(context.now());
         contact.ping = Some(Ping { sent_at, deadline: sent_at + timeout });
         contact.heartbeat_sent_at.get_or_insert(sent_at);

@@ -11,13 +11,13 @@ mod status;
 mod store_copies;
 #[cfg(test)]
 mod tests;
+mod transport;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use pallas_wire::acceptor_message::{AcceptorResponse, DeviceReport, Refusal};
-use pallas_wire::airtime::CostSample;
 use pallas_wire::epoch_certificate::Promise;
 use pallas_wire::forced_recovery::RecoveryOrder;
 use pallas_wire::genesis::Genesis;
@@ -123,49 +123,6 @@ impl Server {
         self.advance_standby();
         self.update_leadership(Leadership::run_due_work);
         self.forward_archive_effects();
-    }
-
-    /// Reports whether the link has more bytes queued than it sends promptly. Large answers are then refused.
-    pub fn set_link_saturated(&mut self, is_saturated: bool) {
-        self.context.is_link_saturated = is_saturated;
-    }
-
-    /// Records what the transport measured of a message on `connection`, before the driver passes that message.
-    pub fn record_link_cost(&mut self, now: Instant, connection: ConnectionId, sample: CostSample) {
-        if let Some(holder) = self.context.find_holder(connection) {
-            self.context.link.record_cost(now, holder, sample);
-            self.standby.prefetcher.record_link_cost(now, holder, sample);
-        }
-    }
-
-    /// Records how many devices wait for the grant of a handshake.
-    pub fn record_waiting_handshakes(&mut self, device_count: usize) {
-        self.context.link.scheduler.waiting_handshake_count = device_count;
-    }
-
-    /// Records how long the packets of all connections wait for the link.
-    pub fn record_queue_delay(&mut self, now: Instant, delay: Duration) {
-        self.context.link.scheduler.record_queue_delay(now, delay);
-    }
-
-    /// Records the shortest round trip that the transport has seen on `connection`.
-    pub fn record_round_trip(&mut self, connection: ConnectionId, round_trip: Duration) {
-        if let Some(holder) = self.context.find_holder(connection) {
-            self.context.link.scheduler.record_round_trip(holder, round_trip);
-            self.standby.prefetcher.record_round_trip(holder, round_trip);
-        }
-    }
-
-    /// Returns whether replies are likely to queue on the link, so that devices should not take them for lost.
-    pub fn expects_congestion(&self) -> bool {
-        self.leadership.as_ref().is_some_and(|leadership| leadership.expects_congestion(self.context.now))
-    }
-
-    /// Records the current round trip of `connection`, by which the ensemble is chosen.
-    pub fn record_recent_round_trip(&mut self, connection: ConnectionId, round_trip: Duration) {
-        if let Some(member) = self.context.sessions.get(&connection).and_then(Session::member) {
-            self.context.presence.ensemble_ranking.record_round_trip(self.context.now, member, round_trip);
-        }
     }
 
     pub fn poll_effect(&mut self) -> Option<Effect> {

@@ -3,6 +3,7 @@
 use anyhow::Result;
 use pallas_net::Endpoint;
 use pallas_server_core::{Effect, Event, Server, StoreEvent};
+use pallas_wire::ids::ConnectionId;
 use pallas_wire::message::DeviceMessage;
 use pallas_wire::time::Instant;
 use tokio::sync::mpsc;
@@ -39,7 +40,7 @@ impl EventLoop {
         let mut disk_checks = tokio::time::interval(CHECK_INTERVAL);
         disk_checks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
         loop {
-            self.endpoint.set_congested(self.server.expects_congestion());
+            self.endpoint.apply_link_plan(self.start_time, self.server.take_link_plan());
             while let Some(effect) = self.server.poll_effect() {
                 self.dispatch_effect(effect)?;
             }
@@ -61,7 +62,7 @@ impl EventLoop {
                 self.server.set_link_saturated(self.endpoint.is_saturated() || self.endpoint.is_backlogged(connection));
             }
             if let Some(event) = event {
-                self.server.record_queue_delay(self.get_time(), self.endpoint.get_queue_delay());
+                self.server.record_link_load(self.get_time(), self.endpoint.get_link_load());
                 run_timed_step("state machine", || self.server.handle(self.get_time(), event));
             }
         }
@@ -73,22 +74,16 @@ impl EventLoop {
 
     fn decode_network_event(&mut self, event: pallas_net::Event) -> Option<Event> {
         match event {
-            pallas_net::Event::Connected { id, peer, .. } => {
-                self.server.record_waiting_handshakes(self.endpoint.count_waiting_handshakes());
-                Some(Event::Connected { connection: id, peer: *peer })
+            pallas_net::Event::Connected { id, peer, .. } => Some(Event::Connected { connection: id, peer: *peer }),
+            pallas_net::Event::Burst { id, progress } => {
+                self.record_measurements(id);
+                self.server.record_burst_progress(self.get_time(), id, progress);
+                Some(Event::Timer)
             }
             pallas_net::Event::Disconnected { id } => Some(Event::Disconnected { connection: id }),
             pallas_net::Event::Message { id, bytes } => match DeviceMessage::decode(&bytes) {
                 Ok(message) => {
-                    if let Some(round_trip) = self.endpoint.get_min_round_trip(id) {
-                        self.server.record_round_trip(id, round_trip);
-                    }
-                    if let Some(round_trip) = self.endpoint.get_recent_round_trip(id) {
-                        self.server.record_recent_round_trip(id, round_trip);
-                    }
-                    if let Some(sample) = self.endpoint.take_cost_sample(id) {
-                        self.server.record_link_cost(self.get_time(), id, sample);
-                    }
+                    self.record_measurements(id);
                     Some(Event::Message { connection: id, message })
                 }
                 Err(error) => {
@@ -98,6 +93,12 @@ impl EventLoop {
                     None
                 }
             },
+        }
+    }
+
+    fn record_measurements(&mut self, id: ConnectionId) {
+        if let Some(measurements) = self.endpoint.take_measurements(id) {
+            self.server.record_measurements(self.get_time(), id, measurements);
         }
     }
 

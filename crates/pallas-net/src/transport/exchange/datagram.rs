@@ -1,22 +1,40 @@
 //! The datagrams of one connection, which share its socket and addresses and are encrypted under keys from its handshake.
 //!
-//! A datagram is [`MARKER`], the receiver's route id, a packet number, and the ChaCha20-Poly1305 ciphertext of a packet.
+//! A datagram is a marker, the receiver's route id, a packet number, and the ChaCha20-Poly1305 ciphertext of a packet.
 
 use std::collections::hash_map::Entry;
 use std::sync::Arc;
 
 use quinn::udp::Transmit;
-use quinn::{AsyncUdpSocket, Connection, Side};
+use quinn::{Connection, Side};
 use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use tokio::sync::mpsc;
+use tokio::time::Instant;
 
 use super::reliability::Packet;
-use crate::transport::router::{MARKER, RouteId};
+use crate::transport::burst::BurstPacket;
+use crate::transport::gate::GateAdvice;
+use crate::transport::router::{BURST_MARKER, EXCHANGE_MARKER, RouteId, RoutedDatagram};
 use crate::transport::shared_socket::SharedSocket;
 
 const EXPORTER_LABEL: &[u8] = b"EXPORTER-pallas-exchange";
-/// Datagrams beyond this backlog count as lost.
-const ROUTE_CAPACITY: usize = 128;
+/// Datagrams beyond this backlog count as lost. It holds a whole burst.
+const ROUTE_CAPACITY: usize = 2048;
+const TAG_BYTES: usize = 16;
+/// What a datagram adds to its packet.
+pub const OVERHEAD_BYTES: usize = 1 + size_of::<RouteId>() + size_of::<PacketNumber>() + TAG_BYTES;
+
+pub enum Incoming {
+    /// With the number of datagrams that were lost before it, unless they may have belonged to a burst.
+    Exchange(Packet, Option<GateAdvice>, u32),
+    Burst(BurstPacket),
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum SendError {
+    BufferFull,
+    NumbersExhausted,
+}
 
 type PacketNumber = u32;
 
@@ -40,14 +58,20 @@ fn create_nonce(number_bytes: [u8; size_of::<PacketNumber>()]) -> Nonce {
     Nonce::assume_unique_for_key(nonce)
 }
 
+/// Authenticates the marker of a burst. That of an exchange is implied, as in release 0.4.
+fn create_associated_data(marker: u8) -> Aad<&'static [u8]> {
+    Aad::from(if marker == BURST_MARKER { &[BURST_MARKER][..] } else { &[] })
+}
+
 pub struct DatagramLink {
-    socket: Arc<SharedSocket>,
+    pub socket: Arc<SharedSocket>,
     pub connection: Connection,
     outgoing: Direction,
     incoming: Direction,
     last_number: PacketNumber,
     last_received_number: PacketNumber,
-    datagrams: mpsc::Receiver<Vec<u8>>,
+    was_burst: bool,
+    datagrams: mpsc::Receiver<RoutedDatagram>,
 }
 
 impl DatagramLink {
@@ -56,46 +80,90 @@ impl DatagramLink {
         let outgoing = Direction::derive_keys(&connection, connection.side())?;
         let incoming = Direction::derive_keys(&connection, !connection.side())?;
         let (sender, datagrams) = mpsc::channel(ROUTE_CAPACITY);
-        match socket.router.0.lock().entry(incoming.route_id) {
+        match socket.router.routes.lock().entry(incoming.route_id) {
             Entry::Occupied(_) => return None,
             Entry::Vacant(entry) => entry.insert(sender),
         };
-        Some(Self { socket, connection, outgoing, incoming, last_number: 0, last_received_number: 0, datagrams })
+        Some(Self {
+            socket,
+            connection,
+            outgoing,
+            incoming,
+            last_number: 0,
+            last_received_number: 0,
+            was_burst: false,
+            datagrams,
+        })
     }
 
-    /// Returns `None` once the packet numbers are used up. A failure of the socket counts as packet loss.
-    pub fn send_packet(&mut self, packet: &Packet) -> Option<()> {
-        self.last_number = self.last_number.checked_add(1)?;
-        let (number_bytes, mut body) = (self.last_number.to_le_bytes(), postcard::to_stdvec(packet).ok()?);
-        self.outgoing.key.seal_in_place_append_tag(create_nonce(number_bytes), Aad::empty(), &mut body).ok()?;
-        let _ = self.socket.try_send(&Transmit {
-            destination: self.connection.remote_address(),
-            ecn: None,
-            contents: &[&[MARKER][..], &self.outgoing.route_id, &number_bytes, &body].concat(),
-            segment_size: None,
-            src_ip: self.connection.local_ip(),
-        });
-        Some(())
+    pub fn send_packet(&mut self, packet: &Packet, advice: Option<GateAdvice>) -> Result<(), SendError> {
+        let body = advice.map_or_else(|| postcard::to_stdvec(packet), |advice| postcard::to_stdvec(&(packet, advice)));
+        self.send_body(EXCHANGE_MARKER, body.expect("postcard supports every packet"))
     }
 
-    /// Returns the next authentic packet. One that is replayed or overtaken counts as lost.
-    pub async fn receive_packet(&mut self) -> Packet {
+    pub fn send_burst_packet(&mut self, packet: &BurstPacket) -> Result<(), SendError> {
+        self.send_body(BURST_MARKER, postcard::to_stdvec(packet).expect("postcard supports every packet"))
+    }
+
+    fn send_body(&mut self, marker: u8, mut body: Vec<u8>) -> Result<(), SendError> {
+        self.last_number = self.last_number.checked_add(1).ok_or(SendError::NumbersExhausted)?;
+        let number_bytes = self.last_number.to_le_bytes();
+        (self.outgoing.key.seal_in_place_append_tag(
+            create_nonce(number_bytes),
+            create_associated_data(marker),
+            &mut body,
+        ))
+        .expect("a packet is shorter than the cipher's limit");
+        let is_accepted = self.send_datagram(&[&[marker][..], &self.outgoing.route_id, &number_bytes, &body].concat());
+        is_accepted.then_some(()).ok_or(SendError::BufferFull)
+    }
+
+    /// Returns false if the socket's buffer is full. Any other failure counts as packet loss.
+    pub fn send_datagram(&self, contents: &[u8]) -> bool {
+        let (destination, src_ip) = (self.connection.remote_address(), self.connection.local_ip());
+        let result = self.socket.send_now(&Transmit { destination, ecn: None, contents, segment_size: None, src_ip });
+        !result.is_err_and(|error| error.kind() == std::io::ErrorKind::WouldBlock)
+    }
+
+    /// Returns the next authentic packet with its arrival time.
+    pub async fn receive_packet(&mut self) -> (Instant, Incoming) {
         loop {
-            let mut datagram = self.datagrams.recv().await.expect("the router holds the sender while this link exists");
-            if let Some((number_bytes, body)) = datagram.split_first_chunk_mut()
-                && PacketNumber::from_le_bytes(*number_bytes) > self.last_received_number
-                && let Ok(plaintext) = self.incoming.key.open_in_place(create_nonce(*number_bytes), Aad::empty(), body)
-                && let Ok(packet) = postcard::from_bytes(plaintext)
-            {
-                self.last_received_number = PacketNumber::from_le_bytes(*number_bytes);
+            let datagram = self.datagrams.recv().await.expect("the router holds the sender while this link exists");
+            if let Some(packet) = self.open_datagram(datagram) {
                 return packet;
             }
         }
+    }
+
+    pub fn try_receive_packet(&mut self) -> Option<(Instant, Incoming)> {
+        let datagram = self.datagrams.try_recv().ok()?;
+        self.open_datagram(datagram)
+    }
+
+    /// A datagram that is replayed or overtaken counts as lost.
+    fn open_datagram(&mut self, mut datagram: RoutedDatagram) -> Option<(Instant, Incoming)> {
+        let (&mut number_bytes, body) = datagram.body.split_first_chunk_mut()?;
+        let number =
+            Some(PacketNumber::from_le_bytes(number_bytes)).filter(|&number| number > self.last_received_number)?;
+        let associated_data = create_associated_data(datagram.marker);
+        let plaintext = self.incoming.key.open_in_place(create_nonce(number_bytes), associated_data, body).ok()?;
+        let incoming = if datagram.marker == BURST_MARKER {
+            Incoming::Burst(postcard::from_bytes(plaintext).ok()?)
+        } else {
+            let (packet, trailer) = postcard::take_from_bytes(plaintext).ok()?;
+            Incoming::Exchange(
+                packet,
+                postcard::from_bytes(trailer).ok(),
+                if self.was_burst { 0 } else { number - self.last_received_number - 1 },
+            )
+        };
+        (self.last_received_number, self.was_burst) = (number, datagram.marker == BURST_MARKER);
+        Some((datagram.arrival_time, incoming))
     }
 }
 
 impl Drop for DatagramLink {
     fn drop(&mut self) {
-        self.socket.router.0.lock().remove(&self.incoming.route_id);
+        self.socket.router.routes.lock().remove(&self.incoming.route_id);
     }
 }

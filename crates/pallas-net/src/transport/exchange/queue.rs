@@ -1,5 +1,9 @@
-//! The messages that wait for an exchange. Those that wait together travel as one.
+//! What waits for an exchange: small messages, the messages of a burst, and the datagrams that the gate holds.
+//! Messages that wait together travel as one.
 
+use std::collections::VecDeque;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -7,8 +11,12 @@ use pallas_wire::message::exchange_role::ExchangeRole;
 use pallas_wire::message::{OutgoingMessage, Priority};
 use pallas_wire::time::WindowedMinimum;
 use parking_lot::Mutex;
+use quinn::udp::Transmit;
 use tokio::sync::Notify;
 use tokio::time::Instant;
+
+use crate::transport::burst::MAX_BLOCK_BYTES;
+use crate::transport::gate::Gate;
 
 /// Further messages take streams, which have congestion control. It is part of the protocol.
 pub const MAX_QUEUED_BYTES: usize = 24 << 10;
@@ -17,7 +25,14 @@ const MAX_INCOMPRESSIBLE_BYTES: usize = 8 << 10;
 const ROUND_TRIP_LIFETIME: Duration = Duration::from_secs(1);
 /// An increase of the round trip that lasts for two such periods counts as distance, and no longer as a queue.
 const MIN_ROUND_TRIP_PERIOD_SECONDS: u64 = 15;
-const MAX_LENGTH_PREFIX_BYTES: usize = 3;
+const MAX_LENGTH_PREFIX_BYTES: usize = 4;
+/// The messages of one turn are queued within this time of each other, and form one block.
+const BLOCK_QUIET_TIME: Duration = Duration::from_micros(300);
+/// Further granted messages take streams.
+const MAX_QUEUED_BLOCKS: usize = 4;
+const MAX_SHORT_DATAGRAM_BYTES: usize = 64;
+/// Further datagrams count as lost. This is more than the least congestion window.
+const MAX_HELD_DATAGRAMS: usize = 64;
 
 /// The concatenation of plain frames, each after its length.
 #[derive(Default)]
@@ -25,12 +40,14 @@ pub struct MessageGroup {
     pub bytes: Vec<u8>,
     pub is_compressible: bool,
     pub role: ExchangeRole,
+    /// Whether any message is no request, and so does not wait for the pace.
+    pub is_urgent: bool,
 }
 
-/// Returns the frames in the `bytes` of a group, or `None` if they are corrupt.
+/// Returns the frames in the `bytes` of a group, or `None` if they are corrupt. Zeros may follow them.
 pub fn split_group(mut bytes: &[u8]) -> Option<Vec<Bytes>> {
     let mut frames = Vec::new();
-    while !bytes.is_empty() {
+    while bytes.first().is_some_and(|&byte| byte != 0) {
         let frame;
         (frame, bytes) = postcard::take_from_bytes(bytes).ok()?;
         frames.push(frame);
@@ -38,18 +55,60 @@ pub fn split_group(mut bytes: &[u8]) -> Option<Vec<Bytes>> {
     Some(frames)
 }
 
-#[derive(Default)]
+/// Frames for a burst, each after its length.
+struct QueuedBlock {
+    bytes: Vec<u8>,
+    is_cancellable: bool,
+    last_push_time: Instant,
+}
+
 pub struct ExchangeQueue {
+    /// Whether this is a device whose server sends advice for its gate, and receives bursts.
+    pub(super) is_gated: bool,
+    pub gate: Mutex<Gate>,
+    pub(super) changed: Notify,
     group: Mutex<MessageGroup>,
-    message_queued: Notify,
-    /// An acknowledgement must precede a burst, or it would wait behind it in the radio's queue.
-    pub(super) burst_queued: Notify,
+    blocks: Mutex<VecDeque<QueuedBlock>>,
+    /// The datagrams of QUIC and discovery that wait for the gate.
+    held_datagrams: Mutex<VecDeque<Vec<u8>>>,
+    /// On a server, when the device's last turn starts.
+    turn_start: Mutex<Option<Instant>>,
+    is_cancellation_due: AtomicBool,
+    /// Whether a granted message has just taken a stream.
+    has_stream_burst: AtomicBool,
+    is_burst_open: AtomicBool,
+    /// Whether a packet has arrived since the last liveness check.
+    pub has_contact: AtomicBool,
     pub min_round_trip: Mutex<WindowedMinimum<MIN_ROUND_TRIP_PERIOD_SECONDS>>,
     /// The shortest recent round trip, and when it was measured.
     recent_round_trip: Mutex<Option<(Duration, Instant)>>,
 }
 
+impl std::fmt::Debug for ExchangeQueue {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        formatter.debug_struct("ExchangeQueue").field("gate", &self.gate).finish_non_exhaustive()
+    }
+}
+
 impl ExchangeQueue {
+    pub(super) fn new(now: Instant, is_gated: bool) -> Self {
+        Self {
+            is_gated,
+            gate: Mutex::new(Gate::new(now)),
+            changed: Notify::new(),
+            group: Mutex::default(),
+            blocks: Mutex::default(),
+            held_datagrams: Mutex::default(),
+            turn_start: Mutex::default(),
+            is_cancellation_due: false.into(),
+            has_stream_burst: false.into(),
+            is_burst_open: false.into(),
+            has_contact: false.into(),
+            min_round_trip: Mutex::default(),
+            recent_round_trip: Mutex::default(),
+        }
+    }
+
     pub fn get_recent_round_trip(&self) -> Option<Duration> {
         let (round_trip, measured_at) = (*self.recent_round_trip.lock())?;
         (measured_at.elapsed() < ROUND_TRIP_LIFETIME).then_some(round_trip)
@@ -63,8 +122,10 @@ impl ExchangeQueue {
 
     /// Returns `message` if it needs a stream.
     pub fn try_push(&self, message: OutgoingMessage) -> Result<(), OutgoingMessage> {
-        if message.priority.is_burst() {
-            self.burst_queued.notify_one();
+        // A large write would take seconds through the spacing of the gate.
+        let is_large = message.plain.len() > MAX_QUEUED_BYTES;
+        if message.priority.is_burst() || (is_large && self.gate.lock().has_spaced_turn(Instant::now())) {
+            return self.push_granted_message(message);
         }
         let mut group = self.group.lock();
         if message.priority > Priority::Write
@@ -75,18 +136,112 @@ impl ExchangeQueue {
         }
         group.role = if group.bytes.is_empty() { message.role } else { group.role.union(message.role) };
         postcard::to_io(&Bytes::from(message.plain), &mut group.bytes).expect("a vector accepts every write");
+        group.is_urgent |= !message.role.is_request;
         group.is_compressible |= message.is_repetitive;
-        self.message_queued.notify_one();
+        self.changed.notify_one();
         Ok(())
     }
 
-    pub async fn wait_for_message(&self) {
-        while self.group.lock().bytes.is_empty() {
-            self.message_queued.notified().await;
+    fn push_granted_message(&self, message: OutgoingMessage) -> Result<(), OutgoingMessage> {
+        let is_too_long = MAX_LENGTH_PREFIX_BYTES + message.plain.len() > MAX_BLOCK_BYTES;
+        if !self.is_gated || is_too_long || self.blocks.lock().len() >= MAX_QUEUED_BLOCKS {
+            self.has_stream_burst.store(true, Relaxed);
+            self.changed.notify_one();
+            return Err(message);
         }
+        let (is_cancellable, frame) = (message.priority == Priority::Cancellable, Bytes::from(message.into_frame()));
+        let has_space = |block: &mut QueuedBlock| {
+            block.is_cancellable == is_cancellable
+                && block.bytes.len() + MAX_LENGTH_PREFIX_BYTES + frame.len() <= MAX_BLOCK_BYTES
+        };
+        let mut blocks = self.blocks.lock();
+        let mut bytes = blocks.pop_back_if(has_space).map_or(Vec::new(), |block| block.bytes);
+        postcard::to_io(&frame, &mut bytes).expect("a vector accepts every write");
+        blocks.push_back(QueuedBlock { bytes, is_cancellable, last_push_time: Instant::now() });
+        self.changed.notify_one();
+        Ok(())
     }
 
-    pub fn take_group(&self) -> MessageGroup {
-        std::mem::take(&mut self.group.lock())
+    /// Returns when the first block is complete.
+    pub(super) fn get_block_time(&self) -> Option<Instant> {
+        Some(self.blocks.lock().front()?.last_push_time + BLOCK_QUIET_TIME)
+    }
+
+    /// Returns the content of the first block, and whether it is cancellable.
+    pub(super) fn take_block(&self) -> Option<(Vec<u8>, bool)> {
+        self.blocks.lock().pop_front().map(|block| (block.bytes, block.is_cancellable))
+    }
+
+    pub fn cancel_blocks(&self) {
+        self.blocks.lock().retain(|block| !block.is_cancellable);
+        self.is_cancellation_due.store(true, Relaxed);
+        self.changed.notify_one();
+    }
+
+    pub(super) fn take_cancellation(&self) -> bool {
+        self.is_cancellation_due.swap(false, Relaxed)
+    }
+
+    pub(super) fn take_stream_burst(&self) -> bool {
+        self.has_stream_burst.swap(false, Relaxed)
+    }
+
+    /// Returns whether a burst has been open since the last call.
+    pub fn take_burst_activity(&self) -> bool {
+        self.is_burst_open.swap(false, Relaxed)
+    }
+
+    pub(super) fn set_burst_open(&self, is_open: bool) {
+        self.is_burst_open.fetch_or(is_open, Relaxed);
+    }
+
+    pub fn set_turn_start(&self, time: Instant) {
+        *self.turn_start.lock() = Some(time);
+    }
+
+    pub(super) fn get_turn_start(&self) -> Option<Instant> {
+        *self.turn_start.lock()
+    }
+
+    /// Returns false if the gate lets the datagrams of `transmit` pass at once.
+    pub fn hold_datagrams(&self, transmit: &Transmit) -> bool {
+        let mut held_datagrams = self.held_datagrams.lock();
+        if held_datagrams.is_empty() && !self.gate.lock().is_restrictive(Instant::now()) {
+            return false;
+        }
+        // A short datagram is a probe or an acknowledgement, and the next of its protocol makes it redundant.
+        let get_short_kind = |datagram: &[u8]| (datagram.len() <= MAX_SHORT_DATAGRAM_BYTES).then(|| datagram[0] == 0);
+        for datagram in transmit.contents.chunks(transmit.segment_size.unwrap_or(usize::MAX)) {
+            let kind = get_short_kind(datagram);
+            held_datagrams.retain(|held| kind.is_none() || get_short_kind(held) != kind);
+            if held_datagrams.len() < MAX_HELD_DATAGRAMS {
+                held_datagrams.push_back(datagram.to_vec());
+            }
+        }
+        self.changed.notify_one();
+        true
+    }
+
+    pub(super) fn has_held_datagram(&self) -> bool {
+        !self.held_datagrams.lock().is_empty()
+    }
+
+    pub(super) fn take_held_datagram(&self) -> Option<Vec<u8>> {
+        self.held_datagrams.lock().pop_front()
+    }
+
+    /// Returns from when the queued messages may leave.
+    pub(super) fn get_group_time(&self, now: Instant) -> Option<Instant> {
+        let group = self.group.lock();
+        let time = if group.is_urgent { now } else { self.gate.lock().get_request_time(group.bytes.len()).max(now) };
+        (!group.bytes.is_empty()).then_some(time)
+    }
+
+    pub(super) fn take_group(&self, now: Instant) -> MessageGroup {
+        let group = std::mem::take(&mut *self.group.lock());
+        if group.role.is_request {
+            self.gate.lock().record_request(now);
+        }
+        group
     }
 }

@@ -16,8 +16,8 @@ use tokio::time::Instant;
 use super::retry_timer::{RetryTimer, Timestamps};
 use crate::transport::service_time::ServiceTime;
 
-/// With its header and tag, a segment fits the 1,200 bytes that every QUIC path carries.
-const MAX_SEGMENT_BYTES: usize = 1_150;
+/// With its header, the gate's advice and the tag, a segment fits the 1,200 bytes that every QUIC path carries.
+const MAX_SEGMENT_BYTES: usize = 1_120;
 /// No further message is taken while this many segments are unacknowledged.
 const WINDOW_SEGMENTS: usize = 24;
 /// Nor while a client's request is unacknowledged for this long, unless the peer awaits a reply. On an overloaded cell,
@@ -53,6 +53,10 @@ pub struct Packet {
 }
 
 impl Packet {
+    pub fn get_timestamp_ms(&self) -> u16 {
+        u16::from_le_bytes(self.timestamps.sent_ms)
+    }
+
     pub fn count_data_bytes(&self) -> usize {
         self.segment.as_ref().map_or(0, |(segment, _)| segment.data.len())
     }
@@ -110,7 +114,9 @@ pub struct Channel {
     open_requests: VecDeque<(u64, Instant)>,
     released_count: u64,
     acknowledgement_deadline: Option<Instant>,
-    pub outgoing_packets: Vec<Packet>,
+    /// How long the peer's gate will hold its reply to the next message.
+    pub reply_delay: Duration,
+    pub outgoing_packets: VecDeque<Packet>,
 }
 
 impl Channel {
@@ -167,7 +173,7 @@ impl Channel {
             self.repeat_segments(now, MAX_SEGMENTS_PER_RETRY, 0);
         }
         if expectation != Expectation::Nothing {
-            let deadline = now + self.timer.get_first_timeout(now, allowance);
+            let deadline = now + self.timer.get_first_timeout(now, allowance) + self.reply_delay;
             self.pending_messages.push(PendingMessage {
                 end_count: self.sent_count,
                 expectation,
@@ -187,7 +193,7 @@ impl Channel {
     fn emit_packet(&mut self, now: Instant, segment: Option<(Segment, u8)>, retry_count: u32) {
         self.acknowledgement_deadline = None;
         let gap_end = self.reordered_segments.keys().next().unwrap_or(&self.peer_sent_count);
-        self.outgoing_packets.push(Packet {
+        self.outgoing_packets.push_back(Packet {
             sent_count: self.sent_count,
             received_count: self.received_count,
             missing_count: (gap_end - self.received_count) as u8,
@@ -331,9 +337,22 @@ impl Channel {
         }
     }
 
-    pub fn handle_timeout(&mut self, now: Instant) {
-        if self.get_retry_time().is_some_and(|time| time <= now) {
-            self.timer.record_retry(now);
+    /// Returns the next packet, which has `waited` at the gate. With `is_sparing`, it skips those that a later one makes
+    /// redundant.
+    pub fn take_packet(&mut self, now: Instant, waited: Duration, is_sparing: bool) -> Option<Packet> {
+        let mut packet = self.outgoing_packets.pop_front()?;
+        while is_sparing && packet.segment.is_none() && packet.retry_count == 0 && !self.outgoing_packets.is_empty() {
+            packet = self.outgoing_packets.pop_front()?;
+        }
+        self.pending_messages.iter_mut().for_each(|message| message.deadline += waited);
+        Some(Packet { timestamps: self.timer.create_timestamps(now), ..packet })
+    }
+
+    /// Returns whether it has sent a retry.
+    pub fn handle_timeout(&mut self, now: Instant) -> bool {
+        let is_retry_due = self.get_retry_time().is_some_and(|time| time <= now);
+        if is_retry_due {
+            self.timer.record_retry(now + self.reply_delay);
             // The packet that has just shown a gap also shows that the burst of loss has ended.
             let is_gap_new = self.gap_deadline.is_some() && self.timer.retry_count() == 1;
             (0..self.timer.count_probes()).filter(|_| !is_gap_new).for_each(|_| self.emit_packet(now, None, 0));
@@ -341,5 +360,6 @@ impl Channel {
         } else if self.acknowledgement_deadline.is_some_and(|deadline| deadline <= now) {
             self.emit_packet(now, None, 0);
         }
+        is_retry_due
     }
 }

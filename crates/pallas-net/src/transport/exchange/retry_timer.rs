@@ -12,6 +12,9 @@ use tokio::time::Instant;
 const MARGIN: Duration = Duration::from_millis(10);
 const INITIAL_ROUND_TRIP: Duration = Duration::from_millis(100);
 const BACKOFF_FACTOR: f64 = 2.5;
+/// The least interval that the backoff multiplies. A cell that starts to collapse yields no sample of its round trip.
+const MIN_BASE_INTERVAL: Duration = Duration::from_millis(40);
+const MIN_HIDDEN_BASE_INTERVAL: Duration = Duration::from_millis(100);
 /// With a shorter round trip, a timeout is more likely a loss than a queue.
 const MAX_UNCONGESTED_ROUND_TRIP: Duration = Duration::from_millis(180);
 /// After this long without a packet, the congestion that the peer last announced has probably ended.
@@ -26,7 +29,7 @@ const MAX_ECHO_AGE: Duration = Duration::from_secs(2);
 /// Measures the round trip without the time for which the peer held a packet. Both fields are wrapping milliseconds.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Timestamps {
-    sent_ms: [u8; 2],
+    pub sent_ms: [u8; 2],
     /// The `sent_ms` of the last received packet, plus the time since its arrival.
     echoed_ms: Option<[u8; 2]>,
 }
@@ -40,6 +43,7 @@ pub struct RetryTimer {
     pub queue_delay: Duration,
     /// The peer's last timestamp, and its arrival.
     peer_timestamp: Option<(u16, Instant)>,
+    pub has_hidden_stations: bool,
     retry_count: u32,
     last_retry_at: Option<Instant>,
 }
@@ -50,7 +54,7 @@ impl RetryTimer {
         Self { round_trip: round_trip.max(INITIAL_ROUND_TRIP), ..Self::default() }
     }
 
-    fn get_clock_ms(&mut self, now: Instant) -> u16 {
+    pub fn get_clock_ms(&mut self, now: Instant) -> u16 {
         (now - *self.origin.get_or_insert(now)).as_millis() as u16
     }
 
@@ -115,7 +119,8 @@ impl RetryTimer {
     /// Returns the earliest time from `deadline` on at which a retry is allowed.
     pub fn apply_backoff(&self, deadline: Instant) -> Instant {
         let factor = BACKOFF_FACTOR.powi(self.retry_count.min(16) as i32);
-        let interval = (self.estimate_max_round_trip() + MARGIN).mul_f64(factor).min(MAX_INTERVAL);
+        let min_interval = if self.has_hidden_stations { MIN_HIDDEN_BASE_INTERVAL } else { MIN_BASE_INTERVAL };
+        let interval = (self.estimate_max_round_trip() + MARGIN).max(min_interval).mul_f64(factor).min(MAX_INTERVAL);
         self.last_retry_at.map_or(deadline, |retry_at| deadline.max(retry_at + interval)) + 2 * self.queue_delay
     }
 }

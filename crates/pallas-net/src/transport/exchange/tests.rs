@@ -52,7 +52,12 @@ impl Link {
         let is_compressible = bytes.len().is_multiple_of(2);
         let bytes = &[&[role.is_unordered.into()], bytes].concat();
         self.nodes[sender].sent.push(Bytes::copy_from_slice(bytes));
-        self.nodes[sender].queue.push_back(MessageGroup { bytes: bytes.to_vec(), is_compressible, role });
+        self.nodes[sender].queue.push_back(MessageGroup {
+            bytes: bytes.to_vec(),
+            is_compressible,
+            role,
+            is_urgent: true,
+        });
     }
 
     fn draw_bytes(&mut self, length: usize) -> Vec<u8> {
@@ -173,7 +178,10 @@ fn arbitrary_packets_cause_no_panic() {
     let (mut rng, now, mut accepted_count) = (StdRng::seed_from_u64(0), Instant::now(), 0);
     for _ in 0..2_000 {
         let mut session = Session::default();
-        session.send_group(now, &MessageGroup { bytes: vec![1; 200], is_compressible: true, role: REQUEST });
+        session.send_group(
+            now,
+            &MessageGroup { bytes: vec![1; 200], is_compressible: true, role: REQUEST, is_urgent: true },
+        );
         for _ in 0..20 {
             let bytes = [(); 24].map(|()| if rng.random_bool(0.1) { u8::MAX } else { rng.random_range(0..3) });
             if let Ok(packet) = postcard::from_bytes(&bytes) {

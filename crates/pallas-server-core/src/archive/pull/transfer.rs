@@ -162,7 +162,7 @@ impl Transfer {
             }
             let byte_count = self.count_unrequested_bytes(index);
             let penalty = AVOIDANCE_PENALTY * u32::from(requests.get_sender(holder).is_avoided);
-            let cost = link.scheduler.correct_cost(now, holder, link.costs.get_cost(holder));
+            let cost = link.scheduler.correct_cost(now, holder, link.costs.get_rounded_cost(holder));
             let airtime = match link.scheduler.count_recent_failures(now, holder) {
                 _ if byte_count == 0 => Duration::ZERO,
                 0 => cost.get_airtime(byte_count) + penalty,

@@ -1,19 +1,22 @@
 //! Decides when a turn starts, and how many bytes it carries.
 //!
 //! Stations of one Wi-Fi cell collide when they send at once, so turns follow each other. The scheduler predicts when
-//! each leaves the air, and grants the next one a round trip earlier. journal/airtime-scheduler.md has the options.
+//! each leaves the air, and grants the next one in time. journal/airtime-scheduler.md and
+//! journal/link-bursts.md have the options.
 
 mod background_share;
 mod request_rate;
 mod sender_limit;
 #[cfg(test)]
 mod tests;
+mod timing;
 mod turn;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use pallas_wire::airtime::{ByteCost, SHORT_SAMPLE_BYTES};
+use pallas_wire::airtime::{BurstProgress, ByteCost, SHORT_SAMPLE_BYTES};
+use pallas_wire::ids::ConnectionId;
 use pallas_wire::stripe::HolderId;
 use pallas_wire::time::Instant;
 use pallas_wire::transport::MAX_BURST_BYTES;
@@ -51,6 +54,8 @@ const MAX_HIDDEN_COST: u32 = 600;
 const FAILURE_LIFETIME: Duration = Duration::from_secs(6);
 /// The first turn of a device measures it. Seven packets are the fewest that yield a long sample after a loss.
 const PROBE_TURN_BYTES: u64 = 9_600;
+/// A timed probe also shows whether the device fits this many bytes into one aggregate frame.
+const TIMED_PROBE_TURN_BYTES: u64 = 12_600;
 /// Once this many devices in a row were as fast as expected, the first turns of others grow, by the square of the excess.
 const MIN_CONFIRMATION_COUNT: u64 = 20;
 /// The grant and the acknowledgements of a turn, and the error of its start time.
@@ -65,6 +70,9 @@ const LEAD_TIME_STEP: Duration = Duration::from_micros(1_500);
 /// No large turn starts for this long after a device has connected. The pauses add up to at most the second value.
 const HANDSHAKE_PAUSE: Duration = Duration::from_millis(25);
 const MAX_PAUSE: Duration = Duration::from_millis(150);
+/// While a site connects, small turns start this far apart. That ends once no handshake has finished for the second time.
+const HANDSHAKE_TURN_INTERVAL: Duration = Duration::from_millis(100);
+const MAX_HANDSHAKE_GAP: Duration = Duration::from_secs(1);
 /// Turns pause while small messages wait longer than this for the link.
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(80);
 /// Each urgency still gets one turn in this interval, because that wait is only an estimate.
@@ -77,6 +85,8 @@ const TURN_LIFETIME: Duration = Duration::from_secs(600);
 #[derive(Clone, Copy, Default)]
 struct DeviceState {
     round_trip: Duration,
+    /// Present if the device starts its turns at the time that the server sets.
+    gated_connection: Option<ConnectionId>,
     /// The seconds per byte of the last turn, which include the wait for other senders, and the cost at that time.
     observation: Option<(f64, ByteCost)>,
     /// The duration ratio of the site at the time of `observation`.
@@ -109,6 +119,13 @@ pub struct AirtimeScheduler {
     next_background_time: Instant,
     pub background_share: BackgroundShare,
     pub request_rate: RequestRate,
+    /// The number of `devices` with a gated connection.
+    gated_count: usize,
+    pub(super) is_restoring: bool,
+    /// The end of the slots behind the last two windows that have any, the older first.
+    slot_ends: [Instant; 2],
+    /// The timed turns that the transport has yet to learn of.
+    pub(super) turn_starts: Vec<(ConnectionId, Instant)>,
 }
 
 impl AirtimeScheduler {
@@ -132,11 +149,21 @@ impl AirtimeScheduler {
         }
     }
 
+    pub fn has_handshakes(&self, now: Instant) -> bool {
+        // Anybody can ask for a handshake, so waiting ones count only while some succeed.
+        let is_queued = self.waiting_handshake_count > 1 && now < self.handshakes_end + MAX_HANDSHAKE_GAP;
+        is_queued || self.handshakes_end - now > HANDSHAKE_PAUSE
+    }
+
+    pub fn count_devices(&self) -> usize {
+        self.devices.len()
+    }
+
     /// Leaves `airtime` after the current turn to an exchange of small messages with many devices, for the same reason.
     /// Returns when that turn ends.
     pub fn reserve_airtime(&mut self, now: Instant, airtime: Duration) -> Instant {
         let idle_time = self.find_idle_time(now).min(now + FOREGROUND_TURN_AIRTIME * LONG_TURN_MULTIPLE as u32);
-        if idle_time <= now || self.get_sender_limit() > 1 {
+        if idle_time <= now || self.get_sender_limit() > 1 || self.get_reserved_frame().is_some() {
             return now;
         }
         self.extend_pause(now, idle_time, airtime);
@@ -154,6 +181,10 @@ impl AirtimeScheduler {
     pub fn confirm_rate(&mut self, holder: HolderId, is_slow: bool) {
         let was_confirmed = std::mem::replace(&mut self.devices.entry(holder).or_default().is_rate_confirmed, true);
         self.consecutive_confirmation_count += u64::from(!was_confirmed && !is_slow);
+    }
+
+    fn get_probe_bytes(&self, holder: HolderId) -> u64 {
+        if self.get_device(holder).gated_connection.is_some() { TIMED_PROBE_TURN_BYTES } else { PROBE_TURN_BYTES }
     }
 
     pub fn is_rate_confirmed(&self, holder: HolderId) -> bool {
@@ -174,7 +205,11 @@ impl AirtimeScheduler {
     /// Starts every device with a short turn again.
     pub fn forget_rates(&mut self) {
         for device in self.devices.values_mut() {
-            *device = DeviceState { round_trip: device.round_trip, ..DeviceState::default() };
+            *device = DeviceState {
+                round_trip: device.round_trip,
+                gated_connection: device.gated_connection,
+                ..DeviceState::default()
+            };
         }
         self.consecutive_confirmation_count = 0;
     }
@@ -202,11 +237,14 @@ impl AirtimeScheduler {
             Urgency::Background => (BACKGROUND_TURN_AIRTIME, self.next_background_time),
         };
         let last_grant_time = self.turns.values().next_back().map_or(Instant::default(), |turn| turn.granted_at);
-        let has_handshakes = self.handshakes_end - now > HANDSHAKE_PAUSE;
-        let earliest_time = earliest_time.max(last_grant_time + MIN_UNANSWERED_AIRTIME * u32::from(has_handshakes));
+        let has_handshakes = self.has_handshakes(now);
+        let earliest_time = earliest_time.max(last_grant_time + HANDSHAKE_TURN_INTERVAL * u32::from(has_handshakes));
         let max_pause_end = self.queue_pause_starts[request.urgency as usize] + MAX_QUEUE_PAUSE;
         let pause_end = self.paused_until.max(self.queue_drain_time.min(max_pause_end));
-        let start_time = earliest_time.max(pause_end).max(self.find_start_time(now, request, airtime));
+        let start_time = earliest_time
+            .max(pause_end)
+            .max(self.find_downlink_time(now, request))
+            .max(self.find_start_time(now, request, airtime));
         if start_time > now {
             // The turns that measure devices are small whatever the limit.
             if request.urgency == Urgency::Foreground && (!request.reports_progress || self.has_large_turn()) {
@@ -222,13 +260,22 @@ impl AirtimeScheduler {
         let is_long = request.reports_progress
             && self.get_sender_limit() == 1
             && request.cost.get_byte_count(airtime).min(2 * byte_count) >= MAX_BURST_BYTES * 2 / 3;
+        let is_timed = self.find_timed_connection(request).is_some();
+        let probe_bytes = self.get_probe_bytes(request.holder);
         let excess_count = self.consecutive_confirmation_count.saturating_sub(MIN_CONFIRMATION_COUNT);
         let max_bytes = match self.is_rate_confirmed(request.holder) {
-            _ if has_handshakes => PROBE_TURN_BYTES,
+            _ if has_handshakes => probe_bytes,
             true => MAX_TURN_BYTES,
-            false => MAX_TURN_BYTES.min(PROBE_TURN_BYTES + excess_count.pow(2) * SHORT_SAMPLE_BYTES),
+            false => MAX_TURN_BYTES.min(probe_bytes + excess_count.pow(2) * SHORT_SAMPLE_BYTES),
         };
-        Ok((byte_count * if is_long { LONG_TURN_MULTIPLE } else { 1 }).clamp(SHORT_SAMPLE_BYTES, max_bytes))
+        let byte_count = if is_timed && request.reports_progress && request.urgency != Urgency::Background {
+            self.compute_timed_turn_bytes(now, request, Duration::MAX)
+        } else if is_timed {
+            self.compute_timed_turn_bytes(now, request, airtime)
+        } else {
+            byte_count * if is_long { LONG_TURN_MULTIPLE } else { 1 }
+        };
+        Ok(byte_count.clamp(SHORT_SAMPLE_BYTES, max_bytes))
     }
 
     /// Starts the turn that [`Self::request_turn`] has granted.
@@ -247,20 +294,35 @@ impl AirtimeScheduler {
             self.next_background_time =
                 now + airtime * self.background_share.get_period_multiple(now, self.request_rate.get_per_second(now));
         }
+        let (planned_start, deadline) = match self.find_timed_connection(request) {
+            Some(connection) => {
+                let start_time = self.plan_timed_start(now, request.holder);
+                self.turn_starts.push((connection, start_time));
+                // A late repair waits for the next window.
+                let repair_delay = self.get_reserved_frame().map_or(Duration::ZERO, |frame| frame.period);
+                (start_time, start_time + device.round_trip + airtime * 2 + timeout + repair_delay)
+            }
+            None => (
+                now + device.round_trip + self.lead_time,
+                now + 2 * device.round_trip + airtime * self.get_sender_limit().min(3) as u32 / 2 + timeout,
+            ),
+        };
         let turn = Turn {
+            is_timed: self.find_timed_connection(request).is_some(),
+            passed_bytes: 0,
             request,
             byte_count,
             granted_at: now,
-            planned_start: now + device.round_trip + self.lead_time,
+            planned_start,
             planned_seconds_per_byte: seconds_per_byte,
-            deadline: now + 2 * device.round_trip + airtime * self.get_sender_limit().min(3) as u32 / 2 + timeout,
+            deadline,
             arrivals: None,
             measured_seconds_per_byte: None,
             foreign_airtimes: Default::default(),
         };
         self.queue_pause_starts[request.urgency as usize] = now;
         self.turn_count += 1;
-        tracing::trace!(turn = self.turn_count, holder = %request.holder, byte_count, ?airtime, round_trip = ?device.round_trip, lead_time = ?self.lead_time, "granted a turn");
+        tracing::trace!(turn = self.turn_count, holder = %request.holder, byte_count, ?airtime, round_trip = ?device.round_trip, ?now, ?planned_start, "granted a turn");
         self.turns.insert(TurnId(self.turn_count), turn);
         TurnId(self.turn_count)
     }
@@ -269,7 +331,8 @@ impl AirtimeScheduler {
     pub fn record_progress(&mut self, now: Instant, id: TurnId, end_offset: u64) {
         let Some(turn) = self.turns.get_mut(&id) else { return };
         let is_lone_sender = self.sender_limit.get_limit() == 1;
-        if turn.arrivals.is_none() && (!is_lone_sender || turn.byte_count > PROBE_TURN_BYTES * 5 / 4) {
+        if turn.arrivals.is_none() && !turn.is_timed && (!is_lone_sender || turn.byte_count > PROBE_TURN_BYTES * 5 / 4)
+        {
             // A lone sender should begin when the previous one ends. If the two overlap, both arrive later than planned.
             let start_time =
                 if is_lone_sender { self.last_arrival_time + 2 * TURN_OVERHEAD } else { turn.planned_start };
@@ -289,6 +352,16 @@ impl AirtimeScheduler {
         self.sender_limit.record_delivery(now, airtime);
     }
 
+    /// Records the arrival of packets of a burst. It belongs to the oldest turn of `holder` that has bytes left.
+    pub fn record_burst_progress(&mut self, now: Instant, holder: HolderId, progress: BurstProgress) {
+        let mut turns = self.turns.iter_mut().filter(|(_, turn)| turn.request.holder == holder && turn.deadline > now);
+        let Some((&id, turn)) = turns.find(|(_, turn)| turn.count_remaining_bytes() > 0) else { return };
+        turn.passed_bytes += progress.passed_bytes;
+        turn.byte_count = turn.byte_count.max(turn.passed_bytes + progress.remaining_bytes);
+        let end_offset = turn.passed_bytes;
+        self.record_progress(now, id, end_offset);
+    }
+
     /// Returns when turn `id` should be cancelled. One with few bytes left has time for its retransmissions.
     pub fn get_deadline(&self, id: TurnId) -> Instant {
         self.turns.get(&id).map_or(Instant::default(), |turn| {
@@ -306,15 +379,17 @@ impl AirtimeScheduler {
         self.record_progress(now, id, byte_count);
         self.sender_limit.record_delivery(now, TURN_OVERHEAD);
         let Some(turn) = self.remove_turn(now, id) else { return };
-        tracing::trace!(turn = id.0, first = ?turn.arrivals.map(|[a, _]| a.time - turn.granted_at), last = ?turn.arrivals.map(|[_, b]| b.time - turn.granted_at), "finished a turn");
+        tracing::trace!(turn = id.0, first = ?turn.arrivals.map(|[a, _]| a.time), last = ?turn.arrivals.map(|[_, b]| b.time), "finished a turn");
         self.devices.entry(turn.request.holder).or_default().consecutive_failure_count = 0;
         // A ratio that is too high makes turns too short for a sample, but their whole duration still bounds it.
-        let max_seconds_per_byte = (now + self.lead_time - turn.planned_start).as_secs_f64() / byte_count as f64;
+        let max_seconds_per_byte =
+            (now + self.lead_time * u32::from(!turn.is_timed) - turn.planned_start).as_secs_f64() / byte_count as f64;
         let bound = Some(max_seconds_per_byte).filter(|&bound| {
             byte_count >= MAX_SMALL_TURN_BYTES && bound * DURATION_TOLERANCE < turn.planned_seconds_per_byte
         });
         if let Some(seconds_per_byte) = turn.measured_seconds_per_byte.or(bound) {
-            self.sender_limit.record_duration_ratio(seconds_per_byte / turn.request.cost.get_airtime(1).as_secs_f64());
+            let ratio = seconds_per_byte / turn.request.cost.get_airtime(1).as_secs_f64();
+            self.sender_limit.record_duration_ratio(ratio, turn.is_timed);
         }
         if turn.request.urgency == Urgency::Background && id == TurnId(self.turn_count) {
             let period = (now - turn.granted_at)
@@ -369,7 +444,7 @@ impl AirtimeScheduler {
             let max_seconds_per_byte = turn.request.cost.get_airtime(1).as_secs_f64() * LONE_SENDER_DURATION_RATIO;
             turn.measured_seconds_per_byte.is_some_and(|seconds_per_byte| seconds_per_byte <= max_seconds_per_byte)
                 && end_time > now
-                && end_time <= now + self.get_device(holder).round_trip + self.lead_time
+                && end_time <= now + self.get_grant_lead(turn.request)
                 && !self
                     .turns
                     .values()
@@ -388,7 +463,7 @@ impl AirtimeScheduler {
             let idle_time = idle_times.iter_mut().min().expect("the sender limit is positive");
             *idle_time = turn.get_ready_time().max(*idle_time)
                 + turn.get_remaining_airtime()
-                + TURN_OVERHEAD * u32::from(turn.byte_count < MAX_SMALL_TURN_BYTES);
+                + TURN_OVERHEAD * u32::from(turn.byte_count < MAX_SMALL_TURN_BYTES) * (1 + u32::from(turn.is_timed));
         }
         idle_times.into_iter().min().unwrap_or_default()
     }
@@ -398,8 +473,7 @@ impl AirtimeScheduler {
     }
 
     fn find_start_time(&self, now: Instant, request: TurnRequest, airtime: Duration) -> Instant {
-        let (sender_limit, round_trip) =
-            (self.get_sender_limit(), self.get_device(request.holder).round_trip + self.lead_time);
+        let (sender_limit, round_trip) = (self.get_sender_limit(), self.get_grant_lead(request));
         if self.find_preferred_sender(now) == Some(request.holder) {
             return now;
         }
@@ -413,10 +487,13 @@ impl AirtimeScheduler {
         let get_airtime = |turn: &Turn| {
             let min_airtime = match turn.request {
                 _ if turn.is_silent(now, self.last_arrival_time) => return UNANSWERED_PROBE_AIRTIME,
-                _ if turn.arrivals.is_some() || turn.byte_count >= MAX_SMALL_TURN_BYTES => Duration::ZERO,
+                _ if turn.arrivals.is_some() || (turn.byte_count >= MAX_SMALL_TURN_BYTES && !turn.is_timed) => {
+                    Duration::ZERO
+                }
                 TurnRequest { urgency: Urgency::Background, .. } => Duration::ZERO,
+                _ if turn.is_timed && turn.planned_start > now => MIN_UNANSWERED_AIRTIME,
                 TurnRequest { holder, reports_progress: true, .. } if self.get_recent_device(now, holder).is_none() => {
-                    UNANSWERED_PROBE_AIRTIME.mul_f64(turn.byte_count as f64 / PROBE_TURN_BYTES as f64)
+                    UNANSWERED_PROBE_AIRTIME.mul_f64(turn.byte_count as f64 / self.get_probe_bytes(holder) as f64)
                 }
                 _ => MIN_UNANSWERED_AIRTIME,
             };
@@ -430,7 +507,7 @@ impl AirtimeScheduler {
         let is_early = is_probe && request.urgency != Urgency::Background && self.has_large_turn();
         let round_trip = round_trip.max((self.max_round_trip + self.lead_time) * u32::from(is_early));
         // Progress and deadlines change the prediction, so the caller asks again soon.
-        now + (self.find_idle_time(now) - now).saturating_sub(round_trip).min(airtime / 4)
+        now + (self.skip_window(self.find_idle_time(now)) - now).saturating_sub(round_trip).min(airtime / 4)
     }
 
     fn remove_turn(&mut self, now: Instant, id: TurnId) -> Option<Turn> {

@@ -10,9 +10,9 @@ use pallas_wire::time::Instant;
 const LIMITS: [usize; 6] = [1, 2, 4, 7, 11, 17];
 const INTERVAL: Duration = Duration::from_millis(300);
 /// A trial of a higher limit ends after this long if its result is clear: no gain in one cell, or at least this gain.
-const MIN_TRIAL_DURATION: Duration = Duration::from_millis(120);
+const MIN_TRIAL_DURATION: Duration = Duration::from_millis(200);
 const CLEAR_GAIN: f64 = 1.4;
-/// The turns that were granted under a higher limit arrive for this long.
+/// The turns that were granted under the previous limit arrive for this long.
 const SETTLING_TIME: Duration = Duration::from_millis(100);
 /// A higher limit is accepted if it multiplies the throughput by this, and kept while it gains anything. Up to the
 /// throughput of one cell, a gain is more likely to be noise and must reach the second factor.
@@ -20,12 +20,13 @@ const MIN_GAIN: f64 = 1.06;
 const MIN_SINGLE_CELL_GAIN: f64 = 1.15;
 /// The first intervals are disturbed by handshakes and probes, so the mean of one sender starts here.
 const USUAL_CELL_THROUGHPUT: f64 = 0.85;
-/// A lone sender with this duration ratio leaves much of the airtime idle, as a device of 0.2 does.
-const MIN_IDLE_DURATION_RATIO: f64 = 1.6;
+/// The duration ratio of a lone sender whose cost is exact, which is due to headers and losses.
+const LONE_DURATION_RATIO: f64 = 1.08;
 /// The weight of one interval in the mean throughput of the accepted limit, and of a limit on trial.
 const ACCEPTED_WEIGHT: f64 = 0.15;
 const TRIAL_WEIGHT: f64 = 0.6;
-/// Steps of this size toward each sample follow the median, which a few disturbed turns do not move.
+/// Steps of this size toward each sample follow the median, which a few disturbed turns do not move. The first
+/// steps are larger if the turns are timed, because those overlap less.
 const DURATION_RATIO_STEP: f64 = 1.03;
 /// No turn is planned as this many times shorter or longer than its cost implies.
 const MAX_DURATION_FACTOR: f64 = 100.0;
@@ -41,6 +42,7 @@ struct LimitStatistics {
     throughput: Option<f64>,
     /// The usual duration of a turn, as a multiple of the airtime that its cost implies.
     duration_ratio: Option<f64>,
+    duration_sample_count: u32,
 }
 
 #[derive(Default)]
@@ -49,6 +51,7 @@ pub(super) struct SenderLimit {
     /// The index in [`LIMITS`] of the accepted limit, and of the one on trial.
     index: usize,
     trial_index: Option<usize>,
+    pub has_hidden_stations: bool,
     tries_lower_next: bool,
     wait_interval_count: u32,
     elapsed_interval_count: u32,
@@ -67,10 +70,12 @@ impl SenderLimit {
         self.statistics[..=self.get_current_index()].iter().rev().find_map(|limit| limit.duration_ratio).unwrap_or(1.0)
     }
 
-    pub fn record_duration_ratio(&mut self, ratio: f64) {
+    pub fn record_duration_ratio(&mut self, ratio: f64, is_timed: bool) {
         let previous = self.get_duration_ratio();
-        self.statistics[self.get_current_index()].duration_ratio =
-            Some(clamp_duration_ratio(ratio).clamp(previous / DURATION_RATIO_STEP, previous * DURATION_RATIO_STEP));
+        let statistics = &mut self.statistics[self.get_current_index()];
+        statistics.duration_sample_count += 1;
+        let step = DURATION_RATIO_STEP.max(1.0 + f64::from(is_timed) / f64::from(statistics.duration_sample_count + 1));
+        statistics.duration_ratio = Some(clamp_duration_ratio(ratio).clamp(previous / step, previous * step));
     }
 
     /// Discards the current measurement, because no turn starts before `time`.
@@ -86,7 +91,9 @@ impl SenderLimit {
         if now < self.interval_start {
             return;
         }
-        self.delivered_airtime += airtime;
+        // A cost may be far from the truth, but a lone sender fills its cell.
+        self.delivered_airtime +=
+            airtime.mul_f64(self.statistics[0].duration_ratio.unwrap_or(LONE_DURATION_RATIO) / LONE_DURATION_RATIO);
         let (elapsed, previous_limit) = (now - self.interval_start, self.get_limit());
         let throughput = self.delivered_airtime.div_duration_f64(elapsed);
         if elapsed < if self.is_trial_decided(throughput) { MIN_TRIAL_DURATION } else { INTERVAL } {
@@ -99,7 +106,7 @@ impl SenderLimit {
         } else {
             self.trial_index = None;
         }
-        self.interval_start = now + SETTLING_TIME * u32::from(self.get_limit() < previous_limit);
+        self.interval_start = now + SETTLING_TIME * u32::from(self.get_limit() != previous_limit);
     }
 
     fn is_trial_decided(&self, throughput: f64) -> bool {
@@ -118,12 +125,6 @@ impl SenderLimit {
         let weight = if self.trial_index.is_some() { TRIAL_WEIGHT } else { ACCEPTED_WEIGHT };
         let mean = self.statistics[self.get_current_index()].throughput.get_or_insert(initial_mean);
         *mean += weight * (sample - *mean);
-        // A lone sender that leaves the link idle cannot have filled the cell, and makes a trial cheap.
-        let idle_ratio = self.statistics[0].duration_ratio.filter(|&ratio| ratio > MIN_IDLE_DURATION_RATIO);
-        if let Some(ratio) = idle_ratio.filter(|_| self.index < 2) {
-            self.statistics[0].throughput = self.statistics[0].throughput.map(|mean| mean.min(ratio.recip()));
-            self.wait_interval_count = self.wait_interval_count.min(2);
-        }
         // A collapse must not make the old mean of a higher limit look better, so only a trial raises the limit.
         let best_index = self.find_best_index().min(self.get_current_index().max(self.index));
         let was_trial = self.trial_index.take().is_some();
@@ -132,16 +133,19 @@ impl SenderLimit {
             (self.tries_lower_next, self.index) = (best_index < self.index, best_index);
             self.wait_interval_count *= u32::from(self.tries_lower_next);
         } else if was_trial {
-            let (min_count, max_count) = if self.index == 0 {
-                (MAX_WAIT_INTERVALS, MAX_LONE_SENDER_WAIT_INTERVALS)
-            } else {
-                (2, MAX_WAIT_INTERVALS)
+            // Two senders may share a cell by chance, so the first trials follow each other closely.
+            let (min_count, max_count) = match self.index {
+                0 if self.has_hidden_stations => {
+                    (WAIT_GROWTH_FACTOR * MAX_WAIT_INTERVALS, MAX_LONE_SENDER_WAIT_INTERVALS)
+                }
+                0 => (1, MAX_LONE_SENDER_WAIT_INTERVALS),
+                _ => (2, MAX_WAIT_INTERVALS),
             };
             self.wait_interval_count = (WAIT_GROWTH_FACTOR * self.wait_interval_count).clamp(min_count, max_count);
             (self.tries_lower_next, self.elapsed_interval_count) = (!self.tries_lower_next, 0);
         }
         if self.elapsed_interval_count >= self.wait_interval_count {
-            let may_gain = self.statistics[self.index].throughput > Some(1.0) || idle_ratio.is_some();
+            let may_gain = self.statistics[self.index].throughput > Some(1.0);
             self.tries_lower_next =
                 self.index > 0 && (self.tries_lower_next || !may_gain || self.index == LIMITS.len() - 1);
             self.trial_index = Some(if self.tries_lower_next { self.index - 1 } else { self.index + 1 });

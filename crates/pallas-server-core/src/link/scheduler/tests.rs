@@ -3,7 +3,13 @@
 use super::*;
 
 fn create_request(urgency: Urgency) -> TurnRequest {
-    TurnRequest { holder: HolderId(Default::default()), cost: ByteCost::MIN, reports_progress: false, urgency }
+    TurnRequest {
+        holder: HolderId(Default::default()),
+        cost: ByteCost::MIN,
+        reports_progress: false,
+        urgency,
+        is_uplink: false,
+    }
 }
 
 #[test]

@@ -7,7 +7,7 @@ use pallas_wire::stripe::HolderId;
 use pallas_wire::time::Instant;
 use pallas_wire::transport::MAX_BURST_BYTES;
 
-use crate::link::{Class, Transfer};
+use crate::link::{Class, Flow, Transfer};
 
 /// Arrivals closer than five aggregate frames show no rate, unless they carry this many bytes.
 const MIN_SAMPLE_DURATION: Duration = Duration::from_millis(27);
@@ -34,16 +34,17 @@ pub(crate) struct TurnRequest {
     /// Whether the turn arrives as many messages, whose progress its owner records.
     pub reports_progress: bool,
     pub(super) urgency: Urgency,
+    pub is_uplink: bool,
 }
 
 impl TurnRequest {
-    pub fn new(Transfer { class, holder, reports_progress, .. }: Transfer, cost: ByteCost) -> Self {
+    pub fn new(Transfer { flow, class, holder, reports_progress }: Transfer, cost: ByteCost) -> Self {
         let urgency = match class {
             Class::Succession => Urgency::Critical,
             Class::Interactive | Class::Backlog => Urgency::Foreground,
             Class::Subscription | Class::Attachment | Class::Maintenance => Urgency::Background,
         };
-        Self { holder, cost, reports_progress, urgency }
+        Self { holder, cost, reports_progress, urgency, is_uplink: !matches!(flow, Flow::Seal | Flow::Placement) }
     }
 }
 
@@ -57,6 +58,10 @@ pub(super) struct Turn {
     pub request: TurnRequest,
     pub byte_count: u64,
     pub granted_at: Instant,
+    /// Whether the device's gate holds the turn until `planned_start`.
+    pub is_timed: bool,
+    /// What the transport has reported of its burst.
+    pub passed_bytes: u64,
     pub planned_start: Instant,
     pub planned_seconds_per_byte: f64,
     pub deadline: Instant,
@@ -76,7 +81,9 @@ impl Turn {
             self.foreign_airtimes = [earlier + latest * u32::from(self.arrivals.is_some()), Duration::ZERO];
             self.arrivals = Some([self.arrivals.map_or(arrival, |[first, _]| first), arrival]);
             // No message overtakes the last ones, so they may have waited for a retransmission.
-            if self.measured_seconds_per_byte.is_none() || arrival.end_offset < self.byte_count / 8 * 7 {
+            if (self.measured_seconds_per_byte.is_none() && !self.is_timed)
+                || arrival.end_offset < self.byte_count / 8 * 7
+            {
                 self.measured_seconds_per_byte = self.measure_seconds_per_byte();
             }
         }
@@ -117,7 +124,9 @@ impl Turn {
         let [first, last] = self.arrivals?;
         let (duration, byte_count) = (last.time - first.time, last.end_offset - first.end_offset);
         let airtime = duration.checked_sub(self.foreign_airtimes[0]).filter(|&airtime| airtime * 4 >= duration * 3)?;
-        (airtime >= MIN_SAMPLE_DURATION || byte_count >= MIN_SAMPLE_BYTES)
+        let is_long = airtime >= MIN_SAMPLE_DURATION
+            && (!self.is_timed || self.request.cost.get_airtime(byte_count) >= MIN_SAMPLE_DURATION / 2);
+        (is_long || byte_count >= MIN_SAMPLE_BYTES)
             .then(|| airtime.max(Duration::from_millis(1)).as_secs_f64() / byte_count as f64)
     }
 }
