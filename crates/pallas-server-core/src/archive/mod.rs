@@ -25,6 +25,7 @@ mod quarantine;
 mod readiness;
 mod restore;
 mod salvage;
+mod site_load;
 mod space;
 #[cfg(test)]
 mod tests;

@@ -20,6 +20,7 @@ use super::effect::{ArchiveEffect, JobId, Work, WorkError, WorkOutput, Workspace
 use super::local_manifest::StripeList;
 use super::pull::StripeFetcher;
 use super::restore::{Restore, RestorePurpose};
+use super::site_load::SiteLoad;
 use super::status::PrefetchStatus;
 use crate::link::Link;
 use crate::membership::presence::Presence;
@@ -37,6 +38,7 @@ pub struct Prefetcher {
     /// Separate from the archive's, because a standby sees too few devices for presence statistics.
     presence: Presence,
     link: Link,
+    site_load: SiteLoad,
     config: ArchiveConfig,
     state: SharedState,
     pass: Option<Pass>,
@@ -62,6 +64,7 @@ impl Prefetcher {
         Self {
             presence: Presence::new(config.presence_slot),
             link: Link::default(),
+            site_load: SiteLoad::default(),
             config,
             state: SharedState::new(seed, FIRST_JOB),
             pass: None,
@@ -174,6 +177,9 @@ impl Prefetcher {
 
     /// Continues the current pass, or starts one for `newest_root`.
     pub fn continue_pass(&mut self, now: Instant, newest_root: &ArchiveRoot) {
+        let rate = self.site_load.estimate_request_rate(now, newest_root.sealed.write, self.config.seal_interval);
+        // A candidate shares the link with no server.
+        self.link.scheduler.request_rate.set_per_second(now, if self.is_standby { rate } else { 0.0 });
         let context = &mut Context {
             config: &self.config,
             now,
