@@ -69,8 +69,69 @@ which gave 14.6 s for the reference, 33.2 s for adverse and 46.5 s for long.
 With 20 GB, the writes need records from all over the history, so a bundle takes 300 to 900 ms to apply, and a fifo link is
 often half idle. Preparing bundles takes 65% of the server's processor time, and applying them 16%.
 
-## Open
+## Long outages
 
-- A new write waits behind a bundle that is being applied.
-- A successor decodes unsealed bundles on the thread of its state machine, for seconds after a long drain.
-- The server needs 2.1 GB during a long drain, because the seal waits for its end.
+`scenarios/backlog.toml --scale 0.25` queues 1.1 million writes. 0.4.0 drained them in about 360 s, and twice saved nothing for about a minute.
+
+**Cause.** The guess was a seal that runs as background work. That is half of it. A drain deferred its seal until 640 MB were unsealed, and
+at that size all admission stopped, also of new writes. The first pause began with over 20 s of an idle link (1.7 Mbit/s) while that seal was *built*.
+It was then placed at an expansion of 4, with 20 Mbit/s.
+
+### The limit
+
+Bytes on the link for each write, from a run with 670,000 writes and from `measure_segment`:
+
+| Design | Upload | Tail | Stripes | Sum | 1.1 million at 6.25 MB/s | |
+|---|--:|--:|--:|--:|--:|---|
+| 0.4.0: zstd turns, bundles encoded by the server, large seals at n = 4k | 280 | 216 | about 200 | 700 | 123 s | |
+| The same with continuous seals at n = 1.5k | 280 | 216 | 84 | 580 | 102 s | Built first |
+| **Chosen:** devices upload blocks, which enter bundles as they are | 134 | 244 | 84 | 460 | 81 s | |
+| The same, but the server encodes the bundles again | 134 | 216 | 84 | 430 | 76 s | Not built: about 130 µs more of the spare for each write |
+| No seal until the end | 134 | 244 | 0 | 380 | 67 s | Not built: a successor would replay 1.9 GB |
+| Segments without a tail | 280 | 0 | over 300 | | | [Slower](#options), and new writes wait |
+| A batch names a stripe that has the bundle, and the seal adopts that stripe | 134 | 0 | 180 | 310 | 55 s | Not built: tail recovery, salvage and backups must fetch stripes, and positions and outcomes need a stripe of their own |
+
+The link delivers 5.2 MB/s, and live requests take an estimated 30% of it, so the chosen design needs about 140 s. The spare takes 520 µs for each write, which is
+also about 140 s on four cores, and 290 s on two. That includes decoding the restored history in the background.
+
+### What was built
+
+| Change | What it gains by itself |
+|---|---|
+| A drain seals after 14 bundles (84 MB), and seals follow each other. Backlogs wait at 42 bundles, new records only at 640 MB | With the next two, and without blocks: a longest pause of 2.7 s on an overloaded machine |
+| The seal and its manifest inherit the class of the most urgent work that waits for them | Not measured alone |
+| Such a seal gets only 1.5k stable holders, on a site with over 36 stable devices. Merges and repairs that are not urgent wait for the drain's end | 84 instead of 224 B for each write, by count |
+| A seal trains its dictionary on 40 MB, with a sixth of the schema sample and a quarter of the planning sample | For 100 MB: 4.1 instead of 10.9 core-s, 2.1 instead of 7.6 s, 1.4% larger. With 20 MB it is 6.9% larger. Adaptive sections are 3.6% larger, and encode at 18 instead of 47 MB/s |
+| While 24 devices wait with 384 writes or more, the next 24 encode their turn as a block, on a thread of low priority. A turn that comes first is sent in zstd | Before the first seal holds it back, the drain saves 6,800 to 8,000 writes a second, against 5,700 to 6,200. A bundle has 122 instead of 108 B for each write |
+
+A small write counts as 1 kB toward these limits, because the tail's maps take about that much for each entry.
+
+### Results
+
+`experiments/backlog-drain/measure.py`, three alternating runs of each build on an idle 32-core AMD EPYC virtual machine. Four labs ran at once, on 12, 11, 5
+and 4 cores. Its outage queues 450,000 to 500,000 writes, so 0.4.0 pauses only once and briefly. The two long cases were stopped before the audit.
+
+| | 0.4.0 | Now |
+|---|--:|--:|
+| Writes a second, over the whole drain | 4,120, 4,050, 4,150 | 5,100, 4,600, 5,040 |
+| Longest pause, s | 18, 20, 16 | 1.8, 1.8, 2.0 |
+| The spare's peak memory, GB | 2.37, 2.37, 2.39 | 1.55, 1.62, 1.45 |
+| Ready after a second death 40 s into the drain, s. The first spare took 24 | 49, 51, 53 | 50, 40, 39 |
+| Drain of 22,000 writes after the reference's outage, with 5 GB of history, s | 12.0, 12.9, 10.9 | 12.1, 13.3, 13.0 |
+
+The pause is sampled four times a second from the status, and includes the start of service. One run of 670,000 writes on an overloaded machine was audited, with no
+violation, a longest pause of 1.8 s and 1.96 GB. Not measured: the p99 of a device without a backlog, which the lab does not report, `adverse.toml`, small increments,
+a spare of two cores, and small caps.
+
+### What stands in the way
+
+- **180 s.** From the first seal on, the drain saves about 4,500 writes a second, so 1.1 million would take about 230 s. The spare then uses 2.6 of its 4 cores, and the link
+  carries 25 Mbit/s: backlogs wait at their limit, because only one seal runs at a time. By count, a cycle takes about 14 s for 63,000 writes. Its steps are serial: training, encoding,
+  placement, two steps of the manifest, the commit, and the installation, which copies the remaining tail. Their shares were not measured.
+  The next step is to build a seal while its predecessor is placed. That needs several built seals in `SpaceLedger`, and a failed seal must abandon its successor. A higher limit
+  would help too, but costs the memory and the second death.
+- **A second death within 1.2 times the rest.** The tail has 50,000 to 130,000 writes. `TailRecovery` decodes its bundles on the thread that schedules the pull, and the
+  replay follows the last stripe on one thread, at about 100 µs a write. The link is idle for over 10 s meanwhile. A bundle's remainders give its positions without its blocks, so
+  decoding can move to other threads; [an earlier patch](tail-replay.md) has a parallel replay. The drain's seals also add 56 B for each write to the pull until they are merged.
+- **Short drains** are unchanged. Their backlogs are too small for blocks, and their time is the wait at the start of service and the ramp of the turns' spacing.
+- A new write still waits behind a bundle that is being applied.

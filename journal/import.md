@@ -91,3 +91,26 @@ Seconds for three alternating runs, on one machine of 8 cores with 7 devices. Th
 | The same with a full release build, four runs | 42.2, 47.9, 54.3, 53.5 | 46.7, 53.8, 57.4, 56.1 |
 
 The cause of the slower trace is not established. That binary also had the space ledger's limit on blocks.
+
+## Large traces
+
+100 GB needed 68 GB of disk, and 58 million small edits became four times slower in their second half. Each run of 128 MB was evaluated when it was written, so each
+edit searched all earlier runs for its record. The runs were in LZ4, with few versions of a record in a page, and an index kept them until the commit.
+
+Runs now hold unevaluated writes in zstd pages. They are merged once for each segment, and evaluated record by record, so a state is read once. Each form is deleted as the next is written.
+
+`measure_store load`, one run each on an overloaded machine, so only processor time and disk are comparable:
+
+| Trace | Build | Staging, core-s | Building, core-s | Peak disk | Share of the input |
+|---|---|--:|--:|--:|--:|
+| `field`, 3 GB, three indexes | 0.4.0 | 72 | 140 | 1,567 MiB | 55% |
+| | Now | 59 | 167 | 759 MiB | 27% |
+| `field`, 8 GB, three indexes | Now | 128 | 473 | 2,015 MiB | 26% |
+| `tiny`, 2 GB | 0.4.0 | 226 | 157 | 805 MiB | 42% |
+| | Now | 116 | 209 | 713 MiB | 37% |
+| `tiny`, 6 GB | Now | 287 | 627 | 2,142 MiB | 37% |
+
+The cost for each GB no longer rises with the size: 75 and 75 core-s for `field`, 163 and 152 for `tiny`. Staging includes the generator. 60 GB were not measured, for lack of disk.
+
+The peak is now the finished store. For `tiny` that exceeds a third, because decoded blocks have a pointer and a receipt for each entry. Writing compact blocks, as a rebuild
+does, would lower it, at the price of decoding them later.

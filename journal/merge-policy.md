@@ -53,3 +53,17 @@ The real store holds 365 MB at the worst point of that cycle, which agrees with 
   replaces its inputs only when it survives as many device losses, up to n − k. With 12 stable devices that hold three
   fragments each, a new stripe has 72 holders and can never reach that, so small merges stayed staged and blocked the larger
   ones. The requirement now ends at the margin of the target holder count, to which narrowing may reduce any stripe anyway.
+
+## Not built: a full merge by key range
+
+A full merge still builds and places the whole history in one job, and starts again after a restart. At 100 GB that is 15 minutes of five cores, and 7 GB of fragments.
+
+The smallest design found needs no new manifest. An erasure already rewrites one segment in committed steps, under two dictionaries. A step of a merge would replace a run of the
+base's blocks with blocks that also have the newer segments' entries of those keys. The base keeps its positions until the last step, which extends them and drops the newer
+segments. The blocks' metadata names the target position, so a successor can continue.
+
+What stands in the way is that such blocks have entries beyond their segment:
+
+- `Segment` must hide them from scans, receipts, snapshots, index runs and its check of completeness. A server of 0.4 would refuse the segment, so it needs format level 5.
+- The erasure survey must still find them, or an erased value would survive in the base.
+- Training reads the whole history before the first step, and would start again after a restart.

@@ -90,3 +90,15 @@ priority once the server serves. The effect of that is not measured yet.
 In 0.1.0 a large chunk was a block of its own, with its key and write id, so no segment could be installed without it. Now
 the entry stays in its block and only the value moves out. That also covers photos inside JSON. With 0.5 GB of `attachments`, both
 versions running on one machine at the same time, ready went from 76.9 to 77.5 s and the peak RSS from 793 to 438 MB.
+
+## Processor time of a large rebuild
+
+A spare of four cores used 916 core-s for 100 GB, against 90 for 20 GB. The likely cause is that ingest decodes whole blocks on any idle core, for as long as the pull
+lasts. Nothing was changed. `measure_store rebuild` of 8 GB with three indexes, one run each:
+
+| Cores | Ingest | Core-s for each GB | Transfer of its 141 MB at 5.2 MB/s |
+|---|--:|--:|--:|
+| 1, so every large block stays compact | 7.9 s | 1.0 | 27 s |
+| 2 | 7.0 s | 1.5 | 27 s |
+
+At that rate 100 GB need 100 core-s of ingest during a pull of 345 s. This was not measured above 8 GB. From 33 million entries a segment has no timeline table, which may change the cost.

@@ -34,3 +34,17 @@ history while the real server runs. Without S9 it would first have to silence th
   grants a pre-vote every second, which would have restarted the pass for ever. A pass now ends only with a claim.
 - The loser of two rival spares would have competed with the winner's rebuild for the link. A device now declines unless
   its server is serving.
+
+## Its share of a busy link
+
+Background turns are further apart as requests increase, but a standby sees no requests, so it took the quarter that suits an idle link. It now assumes the peak load, which
+gives it a fourteenth, until a seal or the lack of one shows the load. At the peak, the first copy of the reference should therefore take about 15 minutes instead of 4.
+
+The p99 of the time to saved, in ms, before and during the prefetch. `experiments/backlog-drain/measure.py` runs this lab on only four cores, which raises both figures:
+
+| Build | Run 1 | Run 2 | Run 3 |
+|---|--:|--:|--:|
+| 0.4.0 | 380, 447 | 358, 545 | 476, 578 |
+| Now | 341, 413 | 306, 327 | 386, 464 |
+
+The prefetch adds 21 to 79 ms instead of 67 to 187. The aim of 400 ms, from a base of 230, is not confirmed: that needs a run with cores to spare.

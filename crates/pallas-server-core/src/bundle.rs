@@ -178,4 +178,23 @@ mod tests {
         assert!(is_bundle(&chunk_data) && chunk_data[0] == 2);
         assert_eq!(decode_bundle(&chunk_data).unwrap(), [&writes[..11], &writes[12..]].concat());
     }
+
+    #[test]
+    fn a_stored_bundle_of_version_2_decodes() {
+        let create_write = |sequence| {
+            let change = Change::new(RecordKey { collection: "stock".into(), id: "1".into() }, Operation::Put, "{}");
+            let id = WriteId { producer: ProducerId([1; 12]), sequence };
+            AdmittedWrite::new(
+                Write { id, previous_producer_write: None, time_ms: 5, changes: vec![change] },
+                "ana".into(),
+            )
+        };
+        // The first write is in a device's block, and the second is omitted.
+        let chunk_data = hex::decode(
+            "02022302002028b52ffd201ebd0000880101000a0573746f636b013100027b7d00010007c0021928b52ffd201d8500004001\
+             010003616e6102020033332083212e02002b28b52ffd2041150100c002010203616e610a0573746f636b013100027b7d0002\
+             01030300437911188c03581828b52ffd20327d000028010200010003003b17000396c1100101",
+        );
+        assert_eq!(decode_bundle(&chunk_data.unwrap()).unwrap(), [1, 3].map(create_write));
+    }
 }
