@@ -120,7 +120,7 @@ and 4 cores. Its outage queues 450,000 to 500,000 writes, so 0.4.0 pauses only o
 | Drain of 22,000 writes after the reference's outage, with 5 GB of history, s | 12.0, 12.9, 10.9 | 12.1, 13.3, 13.0 |
 
 The pause is sampled four times a second from the status, and includes the start of service. One run of 670,000 writes on an overloaded machine was audited, with no
-violation, a longest pause of 1.8 s and 1.96 GB. Not measured: the p99 of a device without a backlog, which the lab does not report, `adverse.toml`, small increments,
+violation, a longest pause of 1.8 s and 1.96 GB. Another, of 700,000, had reached 2.2 GB a minute into its audit. Not measured: the p99 of a device without a backlog, which the lab does not report, `adverse.toml`, small increments,
 a spare of two cores, and small caps.
 
 ### What stands in the way
@@ -133,5 +133,6 @@ a spare of two cores, and small caps.
 - **A second death within 1.2 times the rest.** The tail has 50,000 to 130,000 writes. `TailRecovery` decodes its bundles on the thread that schedules the pull, and the
   replay follows the last stripe on one thread, at about 100 µs a write. The link is idle for over 10 s meanwhile. A bundle's remainders give its positions without its blocks, so
   decoding can move to other threads; [an earlier patch](tail-replay.md) has a parallel replay. The drain's seals also add 56 B for each write to the pull until they are merged.
+- **2 GB.** The longer runs reach it. The store's caches alone may take 640 MB, and the merges that follow the drain add to the peak. Which part grows was not measured.
 - **Short drains** are unchanged. Their backlogs are too small for blocks, and their time is the wait at the start of service and the ramp of the turns' spacing.
 - A new write still waits behind a bundle that is being applied.
