@@ -59,11 +59,12 @@ fn a_sector_that_stays_unreadable_loses_no_pending_write() {
     shim.set_read_errors("store-key-copy", ALL_OFFSETS).unwrap();
     author.start();
     author.kill();
-    let path = crate::device_faults::list_main_segments(&author).remove(0);
+    // The oldest file has the writes. A later one may be a spare, whose removal counts as no repair.
+    let path = crate::device_faults::list_main_segments(&author).into_iter().min().unwrap();
     shim.set_read_errors(path.file_name().unwrap().to_str().unwrap(), 0..4096).unwrap();
     author.start();
     assert_applied(&author, &write_ids);
-    assert!(!path.exists() && author.get_status()["storage"]["repair_count"] == 1);
+    assert_eq!((path.exists(), &author.get_status()["storage"]["repair_count"]), (false, &json!(1)));
 }
 
 #[test]
