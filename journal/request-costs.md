@@ -57,7 +57,8 @@ Each change affects its own rows:
 | Remember the empty ranges that a query has passed | Chosen. One mechanism for lists, index rows and resolved conflicts |
 
 A list of 5 records behind 100,000 deleted ones took 460 ms of the server's CPU time. The first after a start still takes 340 to 400 ms,
-and each later one 0.5 to 2 ms, as behind 10,000. One of five runs measured 5.5 ms; a merge may still have been running.
+and each later one 0.5 to 2 ms, as behind 10,000. Two of about twenty runs measured 5.4 ms. Both
+fell into the merges that start 30 s into an epoch, whose 0.5 to 0.9 cores count toward the same process.
 
 ## What remains
 
