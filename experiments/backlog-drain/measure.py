@@ -40,7 +40,10 @@ LONG_OUTAGE = (
 # The cores and the events of each case.
 CASES = {
     "drain": ("0-11", LONG_OUTAGE),
-    "second-death": ("12-22", LONG_OUTAGE + format_death(104, "spare") + format_event(105, "start", 'server = "third"')),
+    "second-death": (
+        "12-22",
+        LONG_OUTAGE + format_death(104, "spare") + format_event(105, "start", 'server = "third"'),
+    ),
     "reference": ("23-27", format_death(2, "primary") + format_event(62, "start", 'server = "spare"')),
     "standby": (
         "28-31",
@@ -64,7 +67,9 @@ def read_spare(output: Path) -> tuple[int, int, float] | None:
         address = re.findall(r"http_address=(\S+)", (output / "logs/spare.log").read_text())[0]
         with urllib.request.urlopen(f"http://{address}/v1/status", timeout=2) as response:
             status = json.load(response)
-        process = Path("/proc", subprocess.check_output(["pgrep", "-f", f"{output}/work/nodes/spare$"], text=True).strip())
+        process = Path(
+            "/proc", subprocess.check_output(["pgrep", "-f", f"{output}/work/nodes/spare$"], text=True).strip()
+        )
         peak_kilobytes = int(re.findall(r"VmHWM:\s*(\d+)", (process / "status").read_text())[0])
         cpu_ticks = sum(map(int, (process / "stat").read_text().split()[13:15]))
     except (OSError, IndexError, subprocess.CalledProcessError):
@@ -73,7 +78,10 @@ def read_spare(output: Path) -> tuple[int, int, float] | None:
 
 
 def describe_drain(samples: list[tuple[float, int, int, float]]) -> str:
-    (start_time, start_position, _, start_cpu), (end_time, end_position, peak_megabytes, end_cpu) = samples[0], samples[-1]
+    (start_time, start_position, _, start_cpu), (end_time, end_position, peak_megabytes, end_cpu) = (
+        samples[0],
+        samples[-1],
+    )
     longest_pause, progress_time, position = 0.0, start_time, start_position
     for sample_time, saved_position, _, _ in samples:
         longest_pause = max(longest_pause, sample_time - progress_time)
@@ -101,7 +109,9 @@ def run_case(pallas: str, directory: Path, name: str) -> str:
     parts += re.findall(r"\w+ is ready \S+|\S+ s\] \w+: serving, epoch [3-9]|\S+ s\] undoing", log)
     progress = re.findall(r"(\d+) of (\d+) writes saved, link (\d+)", log)
     if name in ("drain", "second-death"):
-        parts.append(" ".join(f"{int(saved) // 1000}/{int(total) // 1000}k@{rate}" for saved, total, rate in progress[4:]))
+        parts.append(
+            " ".join(f"{int(saved) // 1000}/{int(total) // 1000}k@{rate}" for saved, total, rate in progress[4:])
+        )
     if (output / "report.json").exists():
         report = json.loads((output / "report.json").read_text())
         parts.append(f"p99 by phase {[phase['time_to_saved_ms']['p99'] for phase in report['phases']]}")
