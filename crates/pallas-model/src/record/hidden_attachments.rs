@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 
 use pallas_codec::entry::{Operation, RecordKey};
-use pallas_wire::attachment::create_descriptor_prefix;
+use pallas_wire::attachment::{Attachment, create_descriptor_prefix};
 use pallas_wire::collection::{ATTACHMENT_COLLECTION, is_reserved_collection};
 use pallas_wire::write::{AdmittedWrite, Change, Rules};
 
+use super::document::Document;
 use super::get_prefix_end;
 use super::log_reader::LogReader;
 use super::open_record::OpenRecord;
@@ -24,7 +25,7 @@ pub(super) fn is_checked_deletion(admitted: &AdmittedWrite, change: &Change) -> 
 }
 
 /// Returns whether the record under `key` has an attachment of another author than that of `admitted`, in a version that
-/// its context does not name. `open_records` supersede the states in `log`.
+/// its context does not name, and whose upload is not erased. `open_records` supersede the states in `log`.
 pub(super) fn has_unseen_attachment<L: LogReader + ?Sized>(
     log: &L,
     open_records: &BTreeMap<RecordKey, OpenRecord>,
@@ -43,12 +44,20 @@ pub(super) fn has_unseen_attachment<L: LogReader + ?Sized>(
             && provenance.writes.has_unseen_write(Reader::new(admitted, &inherited))
             && admitted.context.as_ref().is_none_or(|context| !context.seen_attachments.contains(&version))
     };
+    let read_replay = |key: &RecordKey| match open_records.get(key) {
+        Some(record) => Ok(record.get_replay().clone()),
+        None => log.read_key_state(key, log.get_last_position()).map(RecordReplay::new),
+    };
     for key in descriptor_keys {
-        let is_hidden = match open_records.get(&key) {
-            Some(record) => is_unseen(record.get_replay()),
-            None => is_unseen(&RecordReplay::new(log.read_key_state(&key, log.get_last_position())?)),
-        };
-        if is_hidden {
+        let descriptor = read_replay(&key)?;
+        if !is_unseen(&descriptor) {
+            continue;
+        }
+        // The erasure of an upload deletes its progress record and leaves the descriptor, which no query returns.
+        let attachment =
+            descriptor.document.map(Document::into_bytes).and_then(|value| Attachment::parse(&key, &value));
+        let progress = attachment.map(|attachment| read_replay(&attachment.create_progress_key())).transpose()?;
+        if progress.is_none_or(|progress| progress.into_state().get_deletion_position().is_none()) {
             return Ok(true);
         }
     }

@@ -1,6 +1,6 @@
 //! The outcome of a deletion that hides attachments.
 
-use pallas_wire::attachment::AttachmentKey;
+use pallas_wire::attachment::{Attachment, AttachmentKey};
 use pallas_wire::envelope::WriteContext;
 
 use super::*;
@@ -69,5 +69,25 @@ fn only_a_write_that_leaves_the_record_deleted_hides_an_attachment() {
         (vec![create_deletion()], Rules::V0_4, Applied),
     ] {
         assert_eq!(evaluate_changes(&earlier_writes, &changes, &[], rules), expected, "{changes:?}, {rules:?}");
+    }
+}
+
+#[test]
+fn a_deletion_does_not_overwrite_an_attachment_whose_upload_is_erased() {
+    let key = AttachmentKey::new("stock", "a", "photo");
+    let photo = Attachment { key: key.clone(), content_type: "image/png".into(), size: 1, upload_id: "1".into() };
+    let [progress, descriptor] =
+        [photo.create_progress_key(), key.create_descriptor_key()].map(|key| ("bo", photo.create_change(key)));
+    let create_marker = |upload_id| ("server", Change::new(key.create_progress_key(upload_id), Delete, ""));
+    for (earlier_writes, expected) in [
+        (vec![progress.clone(), descriptor.clone()], Overwrote),
+        (vec![progress.clone(), descriptor.clone(), create_marker("1")], Applied),
+        (vec![progress, descriptor.clone(), create_marker("2")], Overwrote),
+        // An imported upload has no progress record.
+        (vec![descriptor.clone()], Overwrote),
+        (vec![descriptor, create_marker("1")], Applied),
+    ] {
+        let outcome = evaluate_changes(&earlier_writes, &[create_deletion()], &[], Rules::V0_5);
+        assert_eq!(outcome, expected, "{earlier_writes:?}");
     }
 }
