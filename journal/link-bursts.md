@@ -59,6 +59,7 @@ Later builds, on real processes at `--scale 0.15`:
 |---|--:|--:|
 | 50 Mbit/s | 16.5, 18.5, 12.9 | 17.1, 19.5, 15.1 |
 | 50 Mbit/s, both at once on a saturated host | 24.4, 27.1, 25.6 | 23.4, 26.4, 21.4 |
+| 50 Mbit/s, half of the devices on 0.4.0 (the final build) | | 15.9, 18.0, 11.2 |
 | 15 Mbit/s | 64.4, 72.6, 59.5 | 52.7, 59.1, 63.5 |
 
 The tests in `archive/tests/airtime.rs` model only untimed turns, as devices of 0.4 send them. They failed with two settings of timed turns, which
@@ -78,4 +79,4 @@ optimum, against a bound of 1.15. With large first steps of the duration ratio, 
 | 300 Mbit/s; 5 cells of 150 | 27; 18 | 18; 14 | none | Not run on real processes, where decoding and indexing matter |
 | `adverse` | 93 | 80 | none | Only the run of 100 MB above. A slow device's probe is planned at a fast device's cost |
 
-Not run: a site with real devices of 0.4, `pockets.toml`, and the 200 seeds of `random.toml`.
+Not run: a mixed site at other rates, `pockets.toml`, and the 200 seeds of `random.toml`.

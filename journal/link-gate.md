@@ -62,4 +62,6 @@ The steady pull is about 4.4 MB/s. Two groups served 100 MB after 28.7 s, and we
 | 2.8 accesses a request in a clean cell | Not attempted; unchanged | A pace in clean cells, so that requests leave together |
 | Pace and grants for each cell; the mixed medium; minimum shares of the classes | Not started | The host reports its frequency and BSSID |
 
-A site with at least 10% of devices of 0.4 gets no frames. No mixed site was measured.
+A site with at least 10% of devices of 0.4 gets no frames. No mixed site with hidden stations was measured.
+
+On real processes, `hidden-slow.toml` still does not settle. It ended with 584 unsaved writes, and 0.4.0 with 774.
