@@ -33,7 +33,7 @@ pub(super) struct ValueFile {
     encrypted_value: Bytes,
     /// Empty while the batch log holds the value's unsealed batches.
     pub batches: BTreeSet<StoredBatch>,
-    #[serde(skip)]
+    /// On disk, this is the file's format version.
     is_level_5: bool,
 }
 
@@ -130,12 +130,15 @@ impl ValueFile {
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        append_checksum(if self.is_level_5 { LEVEL_5_FORMAT } else { FORMAT }.encode(self))
+        let format = if self.is_level_5 { LEVEL_5_FORMAT } else { FORMAT };
+        append_checksum(format.encode(&(&self.summary, &self.encrypted_value, &self.batches)))
     }
 
     fn decode(encoded: &[u8]) -> Result<Self, DecodeError> {
-        let file = LEVEL_5_FORMAT.decode_migrating(encoded, &[migrate::<Self, Self>])?;
-        Ok(Self { is_level_5: encoded[0] == LEVEL_5_FORMAT.version, ..file })
+        type Fields = (ValueSummary, Bytes, BTreeSet<StoredBatch>);
+        let (summary, encrypted_value, batches) =
+            LEVEL_5_FORMAT.decode_migrating(encoded, &[migrate::<Fields, Fields>])?;
+        Ok(Self { summary, encrypted_value, batches, is_level_5: encoded[0] == LEVEL_5_FORMAT.version })
     }
 
     pub fn read(path: &Path) -> Result<Self, ReadError> {
@@ -207,5 +210,19 @@ impl fmt::Display for ValueName {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { epoch, counter, is_complete, last_batch, genesis_prefix } = *self;
         write!(formatter, "{epoch:015}-{counter:012}-{}-{last_batch:012}-{genesis_prefix:08x}", u8::from(is_complete))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_file_keeps_its_format_version_through_the_admin_socket() {
+        for (is_level_5, expected_version) in [(false, 1), (true, 2)] {
+            let file = ValueFile { is_level_5, ..ValueFile::create_quarantine(BTreeSet::new(), BTreeSet::new()) };
+            let received: ValueFile = postcard::from_bytes(&postcard::to_stdvec(&file).unwrap()).unwrap();
+            assert_eq!(received.encode()[0], expected_version);
+        }
     }
 }

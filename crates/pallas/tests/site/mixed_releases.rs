@@ -180,9 +180,12 @@ fn raising_the_format_level_excludes_the_previous_spare_and_no_device() {
     old_device.wait_for_page_text("Voters online");
     assert_eq!(old_device.get_status()["is_voter"], false);
     assert_ne!(old_device.get_status()["storage"]["fragment_bytes"], 0);
+    site.site.run_command("backup --data-dir spare --output backup");
     site.site.program = Release::Previous.get_program();
-    site.site
-        .assert_command_fails("export --offline --credential primary.credential --data-dir primary", "upgrade pallas");
+    for directory in ["primary", "backup"] {
+        let command = format!("export --offline --credential primary.credential --data-dir {directory}");
+        site.site.assert_command_fails(&command, "upgrade pallas");
+    }
 }
 
 #[test]
