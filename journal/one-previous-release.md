@@ -42,5 +42,10 @@ undecoded, so this is the last time that a new setting needs new voters.
   commit, so it now waits for the same replacement.
 - An absent device may fill up a voter set, so the presence page lists those that are not known to be upgraded.
 
+That went too far. Phones of 0.4 were no witnesses either, so a site of 7 upgraded tablets and 12 old phones kept its value only
+on the tablets. On real processes, a forced recovery without them returned to the last value of level 4, and lost 950 of 1,330
+sealed writes. A site left at level 4 lost none. Nothing writes a section yet, so sections now start above level 5, and any phone is a witness again. The rule for
+voters and the ensemble stayed, although level 5 alone no longer needs it: with it, they can all store a later level's sections.
+
 Most unit tests of the device had been running against a model of a 0.2 server, because that was the default of their fixture.
 Three of them needed other steps once they met turns and shared positions.

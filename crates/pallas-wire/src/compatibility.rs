@@ -29,6 +29,11 @@ impl Release {
 
     /// Returns whether a node of this release can decode the register values of a site of `level`.
     pub fn can_decode_values(self, level: FormatLevel) -> bool {
+        !level.has_sections() || self >= Self::V0_5
+    }
+
+    /// Returns whether a device of this release may be a voter or an ensemble member of a site of `level`.
+    pub fn can_vote_at_level(self, level: FormatLevel) -> bool {
         level < FormatLevel::V0_5 || self >= Self::V0_5
     }
 
@@ -50,7 +55,7 @@ impl Release {
 /// Bounds the formats that a site's servers store on its devices: batches, stripes, blocks and the manifest.
 ///
 /// Devices hold all of these as ciphertext, so a level excludes only servers. From level 5 on, it also keeps the
-/// devices of release 0.4 out of the sets that store the register value.
+/// devices of release 0.4 out of the voter sets and the ensemble.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct FormatLevel(pub u32);
 
@@ -63,6 +68,12 @@ impl FormatLevel {
     pub const V0_4: Self = Self(4);
     pub const V0_5: Self = Self(5);
     pub const CURRENT: Self = Release::CURRENT.get_format_level();
+
+    /// Returns whether the register values of this level end with sections. Those of level 5 do not, because a device of
+    /// release 0.4 may be their only surviving witness.
+    pub fn has_sections(self) -> bool {
+        self > Self::V0_5
+    }
 
     /// Returns the oldest release that can rebuild a site of this level.
     pub fn get_first_release(self) -> Release {

@@ -222,10 +222,6 @@ impl Proposer {
         !self.unproposed_branches.is_empty() && versions.any(|version| self.unproposed_branches.contains_key(&version))
     }
 
-    fn can_store_value(&self, context: &Context, member: Member) -> bool {
-        context.presence.supports_level(member, self.newest_value().membership.format_level)
-    }
-
     fn is_withheld(&self, context: &Context, roster: &Roster, member: Member) -> bool {
         self.must_keep_value(context, roster, member)
             && (!self.newest_value().membership.is_voter(&member) || self.can_withhold_from_voters(context, roster))
@@ -243,11 +239,7 @@ impl Proposer {
             && !self.withheld_members.contains(&member)
             && !self.has_recordable_branch();
         let is_recipient = value.membership.is_voter(&member) || is_witness;
-        if is_recipient
-            && self.can_store_value(context, member)
-            && self.proposal_count > 0
-            && self.get_accepted_version(&member) < value.version()
-        {
+        if is_recipient && self.proposal_count > 0 && self.get_accepted_version(&member) < value.version() {
             if self.must_keep_value(context, roster, member)
                 || self.holds_unproposed_branch(context, roster, member)
                 || self.needs_retained_value(context, roster, member)
@@ -274,16 +266,9 @@ impl Proposer {
         }
     }
 
-    /// A device that cannot store the values of the committed level would otherwise keep its batches for ever.
-    fn needs_no_value(&self, context: &Context, roster: &Roster, member: Member) -> bool {
-        roster.is_online(&member)
-            && !context.presence.supports_level(member, self.value.membership.format_level)
-            && !self.must_keep_value(context, roster, member)
-    }
-
     fn send_due_trim(&mut self, context: &mut Context, roster: &Roster, member: Member) {
         if let Some(&(version, trim)) = self.pending_trims.get(&member)
-            && (version <= self.get_accepted_version(&member) || self.needs_no_value(context, roster, member))
+            && version <= self.get_accepted_version(&member)
             // The retained value may list the batches.
             && !self.needs_retained_value(context, roster, member)
         {
@@ -329,9 +314,7 @@ impl Proposer {
             self.send_due_trim(context, roster, member);
         }
         let value = self.newest_value().clone();
-        let level = context.presence.member_format_level;
-        let can_witness =
-            |member: &Member| !value.membership.is_voter(member) && context.presence.supports_level(*member, level);
+        let can_witness = |member: &Member| !value.membership.is_voter(member);
         self.witnesses.retain(|witness| roster.is_online(witness) && can_witness(witness));
         let missing_count = WITNESS_COUNT - self.witnesses.len();
         if missing_count == 0 {

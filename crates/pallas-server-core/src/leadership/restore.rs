@@ -212,7 +212,7 @@ impl Leadership {
         let membership = &self.value().membership;
         // A rollback can adopt the voters of a lower level.
         let can_vote = |voter: &Member| {
-            context.presence.find_release(*voter).is_none_or(|release| release.can_decode_values(format_level))
+            context.presence.find_release(*voter).is_none_or(|release| release.can_vote_at_level(format_level))
         };
         if request.is_none_or(|request| {
             membership.has_quorum(|voter| !request.excluded.contains_key(voter) && can_vote(voter))

@@ -212,7 +212,7 @@ impl SetSelector<'_> {
     fn is_excluded(&self, device: &DeviceRecord) -> bool {
         let is_upgrading = self.presence.member_format_level > self.presence.format_level;
         let is_judged = is_upgrading || self.presence.find_release(device.member).is_some();
-        device.is_excluded() || is_judged && !self.presence.can_store_values(device)
+        device.is_excluded() || is_judged && !self.presence.can_vote(device)
     }
 
     fn count_failed_members(&self, members: &[Member]) -> usize {
@@ -223,7 +223,7 @@ impl SetSelector<'_> {
 
     fn list_candidates(&self, rules: &SetRules, current: &[Member]) -> Vec<Candidate<'_>> {
         let eligible =
-            self.presence.iter().filter(|(_, device)| device.is_eligible() && self.presence.can_store_values(device));
+            self.presence.iter().filter(|(_, device)| device.is_eligible() && self.presence.can_vote(device));
         let required_bytes = self.get_required_tail_bytes();
         let candidates = eligible.map(|(holder, device)| {
             let (is_member, is_charging) = (current.contains(&device.member), device.session.is_charging);
@@ -330,9 +330,10 @@ impl SetSelector<'_> {
                     + device.map_or(0.0, |device| self.presence.get_availability(device)),
             )
         };
-        let known = self.presence.devices.values().filter(|device| {
-            self.has_statistics && !self.presence.is_lost(device) && self.presence.can_store_values(device)
-        });
+        let known =
+            self.presence.devices.values().filter(|device| {
+                self.has_statistics && !self.presence.is_lost(device) && self.presence.can_vote(device)
+            });
         let is_new_key = |member: &Member| current.iter().all(|other| other.device_key != member.device_key);
         let mut absent: Vec<Member> = known.map(|device| device.member).filter(is_new_key).collect();
         absent.sort_unstable();

@@ -13,7 +13,7 @@ fn is_known_variant(value: &impl Serialize, variant_count: u8) -> bool {
 }
 
 fn is_known_value(value: &RegisterValue) -> bool {
-    value.membership.format_level <= FormatLevel::V0_4
+    value.membership.format_level <= FormatLevel::V0_5
 }
 
 pub(crate) fn can_decode_server_message(message: &ServerMessage) -> bool {

@@ -9,7 +9,6 @@ use serde::ser::SerializeTuple;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::RegisterValue;
-use crate::compatibility::FormatLevel;
 
 const FIELD_COUNT: usize = 7;
 
@@ -20,7 +19,7 @@ pub trait Section: Serialize + DeserializeOwned {
     const FORMAT: Format;
 }
 
-/// What a value has from format level 5 on. Devices store each section undecoded, so a new one needs no newer voters.
+/// What a value has above format level 5. Devices store each section undecoded, so a new one needs no newer voters.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Sections(BTreeMap<u32, Bytes>);
 
@@ -37,8 +36,8 @@ impl Sections {
 impl Serialize for RegisterValue {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let Self { membership, epoch_history, extents, archive, loss_reports, branches, sections } = self;
-        let has_sections = membership.format_level >= FormatLevel::V0_5;
-        debug_assert!(has_sections || sections.0.is_empty(), "sections need format level 5");
+        let has_sections = membership.format_level.has_sections();
+        debug_assert!(has_sections || sections.0.is_empty(), "sections need a format level above 5");
         let mut fields = serializer.serialize_tuple(FIELD_COUNT - usize::from(!has_sections))?;
         fields.serialize_element(membership)?;
         fields.serialize_element(epoch_history)?;
@@ -78,7 +77,7 @@ impl<'de> Visitor<'de> for ValueVisitor {
             branches: read_field(&mut fields)?,
             sections: Sections::default(),
         };
-        if value.membership.format_level >= FormatLevel::V0_5 {
+        if value.membership.format_level.has_sections() {
             value.sections = read_field(&mut fields)?;
         }
         Ok(value)
@@ -92,6 +91,7 @@ fn read_field<'de, A: SeqAccess<'de>, T: Deserialize<'de>>(fields: &mut A) -> Re
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::compatibility::FormatLevel;
     use crate::register::Membership;
 
     #[derive(Debug, PartialEq, Serialize, Deserialize)]
@@ -108,8 +108,14 @@ mod tests {
     }
 
     #[test]
-    fn a_value_of_level_5_appends_its_sections_to_the_fields_of_level_4() {
-        let mut value = create_value(FormatLevel::V0_5);
+    fn a_value_of_level_5_has_the_fields_of_level_4() {
+        let get_length = |level| postcard::to_stdvec(&create_value(level)).unwrap().len();
+        assert_eq!(get_length(FormatLevel::V0_5), get_length(FormatLevel::V0_4));
+    }
+
+    #[test]
+    fn a_value_of_level_6_appends_its_sections_to_the_fields_of_level_4() {
+        let mut value = create_value(FormatLevel(6));
         value.sections.insert(&Setting(7));
 
         let encoded = postcard::to_stdvec(&value).unwrap();

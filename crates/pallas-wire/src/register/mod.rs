@@ -123,7 +123,7 @@ pub struct RegisterValue {
     pub loss_reports: Vec<LossReport>,
     /// The states of other branches whose writes this log has taken over, or has yet to.
     pub branches: Vec<Branch>,
-    /// Empty below format level 5.
+    /// Empty up to format level 5.
     pub sections: Sections,
 }
 

@@ -1,4 +1,4 @@
-//! Which devices can store the register value at the site's format level (rule U2).
+//! Which devices may vote at the site's format level (rule U2).
 
 use std::collections::BTreeSet;
 
@@ -23,14 +23,14 @@ impl Presence {
         }
     }
 
-    /// Returns whether `device` may join the voters, the ensemble or the witnesses.
-    pub fn can_store_values(&self, device: &DeviceRecord) -> bool {
-        device.release.unwrap_or(Release::OLDEST_SUPPORTED).can_decode_values(self.member_format_level)
+    /// Returns whether `device` may join the voters or the ensemble.
+    pub fn can_vote(&self, device: &DeviceRecord) -> bool {
+        device.release.unwrap_or(Release::OLDEST_SUPPORTED).can_vote_at_level(self.member_format_level)
     }
 
-    /// Returns whether `member` is known to decode the values of `level`.
+    /// Returns whether `member` is known to run a release that may vote at `level`.
     pub fn supports_level(&self, member: Member, level: FormatLevel) -> bool {
-        self.find_release(member).unwrap_or(Release::OLDEST_SUPPORTED).can_decode_values(level)
+        self.find_release(member).unwrap_or(Release::OLDEST_SUPPORTED).can_vote_at_level(level)
     }
 
     pub fn find_release(&self, member: Member) -> Option<Release> {
@@ -41,7 +41,7 @@ impl Presence {
         self.devices.values().filter_map(|device| device.release)
     }
 
-    /// Counts the eligible devices that can store the values of `level`.
+    /// Counts the eligible devices that may vote at `level`.
     pub fn count_devices_for_level(&self, level: FormatLevel) -> usize {
         let eligible = self.devices.values().filter(|device| device.is_eligible());
         eligible.filter(|device| self.supports_level(device.member, level)).count()

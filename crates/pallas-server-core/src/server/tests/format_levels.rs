@@ -59,7 +59,7 @@ fn an_upgrade_needs_seven_devices_of_the_new_release() {
 }
 
 #[test]
-fn devices_of_release_0_4_write_and_hold_fragments_at_level_5_but_get_no_value() {
+fn devices_of_release_0_4_write_and_hold_fragments_and_the_value_at_level_5() {
     let (mut cluster, old_devices) = start_upgraded_site();
 
     let write = cluster.save_write(old_devices[0]);
@@ -68,7 +68,7 @@ fn devices_of_release_0_4_write_and_hold_fragments_at_level_5_but_get_no_value()
 
     for &device in &old_devices {
         let DeviceNode { acceptor, storage, .. } = &cluster.devices[device];
-        assert!(acceptor.accepted_value().is_none_or(|value| value.membership.format_level == FormatLevel::V0_4));
+        assert!(acceptor.accepted_value().is_some_and(|value| value.membership.format_level == FormatLevel::V0_5));
         let has_rows = |table| !storage.list_keys(table, &[], 1).unwrap().is_empty();
         assert_eq!([Table::Fragments, Table::Tail].map(has_rows), [true, false]);
     }
@@ -76,6 +76,20 @@ fn devices_of_release_0_4_write_and_hold_fragments_at_level_5_but_get_no_value()
     let spare = cluster.start_spare(&cluster.list_devices_except(&[]));
     cluster.wait_for_state(spare, Serving);
     assert_eq!(cluster.get_log(spare).last(), Some(&write.id));
+}
+
+#[test]
+fn a_forced_recovery_finds_the_sealed_writes_of_level_5_on_devices_of_release_0_4() {
+    let (mut cluster, old_devices) = start_upgraded_site();
+    let write = cluster.save_write(cluster.list_voters(0)[0]);
+    cluster.wait_until_sealed(0);
+    cluster.run_for_seconds(5);
+    cluster.isolate_server(0);
+    old_devices.iter().for_each(|&device| cluster.devices[device].peer.release = Release::CURRENT);
+
+    let spare = force_recovery(&mut cluster, &old_devices);
+
+    assert!(cluster.get_log(spare).contains(&write.id));
 }
 
 #[test]
