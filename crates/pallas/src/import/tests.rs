@@ -599,6 +599,7 @@ fn a_row_of_unknown_words_that_interrupts_a_table_needs_the_header_line() {
         "id,titre\n1,30\n2,41\ncontrol,negative\n3,70\n",
         "id,age,ward\nP1,30,a\nP2,41,b\nsku,colour\nx,red\n",
         "id,ward\na,north\nb,south\n\nsku,litres\nx,70\n",
+        "id,age,weight\nP1,30,60\nP2,41,70\n\ndistrict,2024,2025\nnorth,70,80\n",
     ] {
         assert_refused("t.csv", file, "", "pass --header-line 1 if it is data");
         assert_eq!(read_records("t.csv", file, "--header-line 1").len(), 4);
@@ -613,6 +614,7 @@ fn a_word_among_numbers_is_data_if_its_row_continues_the_table() {
         "id,titre\na,30\nb,41\nc,unknown\nd,70\n",
         "id,titre\na,30\nb,41\nc,70\nd,negative\n",
         "id,ward\na,north\nb,south\nc,east\nd,7\n",
+        "id,first,last\nP1,2020,2023\nP2,2021,2022\n\nP3,2024,2025\nP4,2019,2025\n",
     ] {
         assert_eq!(read_records("t.csv", file, "").len(), 4, "{file:?}");
     }
@@ -646,7 +648,14 @@ fn an_export_that_is_resaved_with_line_feeds_creates_no_respelled_date() {
 
 #[test]
 fn a_spelling_of_a_spreadsheet_is_text_only_if_the_export_wrote_it() {
-    for cell in ["1,234.50", "1.234,50", "(3.50)", "1/31/26", "31 Jan 2026", "True"] {
+    let formatted_numbers = ["$1,234.50", "1.234,50 €", "12.5%", "1 234,50", "1,23,456.50"];
+    for cell in ["555 123 456", "5% glucose", "1, 2, 3", "$"] {
+        let file = format!("_collection,_id,a\nt,7,\"{cell}\"\n");
+        assert_eq!(read_records("t.csv", &file, ""), [format!(r#"t/7 {{"a":"{cell}"}}"#)]);
+    }
+    for cell in
+        ["1,234.50", "1.234,50", "(3.50)", "1/31/26", "31 Jan 2026", "True"].into_iter().chain(formatted_numbers)
+    {
         for header in ["_collection,_id,a\n", "_collection,_id,a\r\n"] {
             let file = format!("{header}t,7,\"{cell}\"\n");
             assert_refused("t.csv", &file, "", "pass --text \"a\"");

@@ -32,22 +32,31 @@ impl TableShape {
         self.next_line = row.line + 1 + row.cells.as_slice().matches('\n').count() as u64;
     }
 
-    /// Returns whether `row` consists of new names, at which a column changes between text and numbers or dates.
+    /// Returns whether `row` consists of new names, at which a column changes between text and numbers or dates, or
+    /// of a new name and consecutive years after an empty line.
     pub fn is_interrupted_by(&self, row: &Row, next_row: &Row) -> bool {
         let cells = || row.cells.iter().map(str::trim);
         let name_count = cells().take_while(|cell| is_name(cell)).count();
-        if name_count < 2 || !cells().skip(name_count).all(str::is_empty) {
+        let follows_empty_line = row.line > self.next_line;
+        let other_cells = Vec::from_iter(cells().skip(name_count).filter(|cell| !cell.is_empty()));
+        let has_year_columns = name_count > 0 && follows_empty_line && are_consecutive_years(&other_cells);
+        if !has_year_columns && (name_count < 2 || !other_cells.is_empty()) {
             return false;
         }
-        let follows_empty_line = row.line > self.next_line;
         let changes_kind = |(index, column): (usize, &ColumnShape)| match (column.has_values, column.has_names) {
             (true, false) => true,
             (false, true) => follows_empty_line && next_row.cells.get(index).is_some_and(is_value),
             _ => false,
         };
-        self.columns.iter().enumerate().take(name_count).any(changes_kind)
+        (has_year_columns && !self.columns.is_empty()
+            || self.columns.iter().enumerate().take(name_count).any(changes_kind))
             && !cells().zip(&self.last_cells).take(name_count).any(|(cell, above)| is_same_code(cell, above.trim()))
     }
+}
+
+fn are_consecutive_years(cells: &[&str]) -> bool {
+    let Some(first_year @ 1900..2200) = cells.first().and_then(|cell| cell.parse::<u32>().ok()) else { return false };
+    cells.len() >= 2 && cells.iter().zip(first_year..).all(|(cell, year)| cell.parse() == Ok(year))
 }
 
 /// Returns whether two cells differ only in their numbers, as `P-9` and `P-10` do.

@@ -124,6 +124,24 @@ fn convert_number(cell: &str, separator: DecimalSeparator) -> Option<String> {
     (is_valid && is_json(&number)).then_some(number)
 }
 
+/// Returns whether `cell` is a number in a display format that [`CellType`] does not convert, such as `$1,234.50`,
+/// `12.5%`, `1 234,50` or `1,23,456`.
+pub fn is_formatted_number(cell: &str) -> bool {
+    let is_unit = |character: char| {
+        character == '%' || CodePointMapData::<GeneralCategory>::new().get(character) == GeneralCategory::CurrencySymbol
+    };
+    let text = cell.replace(is_unit, "");
+    let text = text.trim();
+    let is_number = |text: &str| {
+        [DecimalSeparator::Point, DecimalSeparator::Comma].iter().any(|&mark| convert_number(text, mark).is_some())
+    };
+    // Without a fraction or a unit, digits with spaces are more likely a phone number.
+    let may_be_amount = cell.contains(is_unit) || text.contains(' ') && text.contains(['.', ',']);
+    let group_lengths = Vec::from_iter(text.split('.').take(1).flat_map(|integer| integer.split(',')).map(str::len));
+    let has_indian_groups = matches!(group_lengths[..], [1..=3, .., 2, 3]);
+    may_be_amount && is_number(&text.replace(' ', "'")) || has_indian_groups && is_number(&text.replace(',', ""))
+}
+
 /// Recognizes `1.23457E+17`, but not a code such as `12E3`.
 pub fn is_scientific_notation(text: &str) -> bool {
     let is_digits = |text: &str| !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit());

@@ -10,7 +10,9 @@ use pallas_wire::query::{MAX_PAGE_ITEMS, Query, QueryResult};
 use pallas_wire::write::Change;
 use serde_json::value::RawValue;
 
-use super::cell_type::{CellType, DateOrder, DecimalSeparator, has_local_date, is_scientific_notation};
+use super::cell_type::{
+    CellType, DateOrder, DecimalSeparator, has_local_date, is_formatted_number, is_scientific_notation,
+};
 use super::is_text_column;
 use crate::export::table::{KEY_COLUMNS, create_pattern, starts_with_date};
 use crate::import::RowOptions;
@@ -95,7 +97,10 @@ pub fn has_spreadsheet_spelling(cell: &str) -> bool {
         CellType::Date(DateOrder::Mdy),
     ];
     let mut values = types.into_iter().filter_map(|cell_type| cell_type.convert_cell(cell));
-    is_scientific_notation(cell) || has_local_date(cell) || values.any(|json| json.trim_matches('"') != cell.trim())
+    is_scientific_notation(cell)
+        || is_formatted_number(cell)
+        || has_local_date(cell)
+        || values.any(|json| json.trim_matches('"') != cell.trim())
 }
 
 /// Returns whether `cell` is a spreadsheet's spelling of a date or a code that was exported with `pattern`.
@@ -137,8 +142,8 @@ fn is_respelled(old_json: &str, new_json: &str) -> bool {
         // A code has lost its zeros or its plus sign.
         (Ok(old_number), Ok(new_number)) => was_text && old_number == new_number && new.len() < old.len(),
         (Ok(_), Err(_)) => {
-            !was_text
-                && [DecimalSeparator::Point, DecimalSeparator::Comma].map(CellType::Number).into_iter().any(has_type)
+            let number_types = [DecimalSeparator::Point, DecimalSeparator::Comma].map(CellType::Number);
+            !was_text && (number_types.into_iter().any(has_type) || is_formatted_number(new))
         }
         _ => !was_text && CellType::Boolean.convert_cell(new).is_some_and(|json| json != new),
     }
@@ -160,7 +165,7 @@ mod tests {
             (r#""1926-01-31""#, r#""1/31/26"|"1926/01/31"|"31 Jan 1926"|"31-Jan"|9528"#, r#""1926-01-30"|"unknown""#),
             (r#""2026-02-01 10:05:33""#, r#""2/1/2026 10:05"|"2026-02-01 10:05""#, r#""2026-02-01 11:00:00""#),
             ("123456789012345678", "123456789012346000|123456789012345000", "123456789012345679|5"),
-            ("1270.50", r#""1,270.50""#, r#"1270.5|1271|"n/a""#),
+            ("1270.50", r#""1,270.50"|"$1,270.50"|"1 270,50""#, r#"1270.5|1271|"n/a""#),
             (r#""007""#, "7", r#""008"|8|"0007""#),
             (r#""+4912""#, "4912", r#""+4913""#),
             ("false", r#""False""#, "true"),
