@@ -55,10 +55,11 @@ impl Branches {
             &*admitted.device != IMPORT_DEVICE_NAME
                 || admitted.write.changes.iter().any(|change| change.operation == Operation::Increment)
         };
-        if writes.iter().any(is_historical) && !self.list_open_branches()?.is_empty() {
-            return Err(AdminError::OpenBranch);
-        }
-        Ok(())
+        if writes.iter().any(is_historical) { self.require_closed_branches() } else { Ok(()) }
+    }
+
+    pub fn require_closed_branches(&self) -> Result<()> {
+        if self.list_open_branches()?.is_empty() { Ok(()) } else { Err(AdminError::OpenBranch) }
     }
 
     fn list_open_branches(&self) -> Result<Vec<BranchId>> {

@@ -60,6 +60,11 @@ impl AdminClient {
         self.send_request(&AdminRequest::CloseBranches)
     }
 
+    /// Fails while another branch is open (rule F9).
+    pub fn require_closed_branches(&mut self) -> Result<()> {
+        self.send_request(&AdminRequest::RequireClosedBranches)
+    }
+
     /// Returns once the sealed history holds no erased value, or its rewrite has to wait for absent devices. The
     /// number is that of the states from before a forced recovery which the server has to keep.
     pub fn complete_erasures(&mut self) -> Result<(super::ErasureProgress, usize)> {

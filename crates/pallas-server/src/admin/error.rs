@@ -57,7 +57,7 @@ pub enum AdminError {
     #[error("a salvage is in progress; repeat the command when `pallas check` no longer reports it")]
     SalvageInProgress,
     #[error(
-        "a history cannot be imported while the writes from before a forced recovery can still be salvaged, because both \
+        "an export cannot be imported while the writes from before a forced recovery can still be salvaged, because both \
          could apply them; bring back the devices that still exist, run `pallas restore close`, and repeat the import"
     )]
     OpenBranch,

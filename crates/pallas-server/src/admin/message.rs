@@ -45,6 +45,7 @@ pub(super) enum AdminRequest {
     CheckLoggedValues(Vec<Change>),
     AdoptBranches(super::AdoptionOptions),
     CloseBranches,
+    RequireClosedBranches,
 }
 
 /// Writes the length of the encoded `message` as 4 little-endian bytes, then the encoding.

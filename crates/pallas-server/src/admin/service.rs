@@ -161,6 +161,7 @@ impl AdminService {
                 }
                 AdminRequest::AdoptBranches(options) => send_response(stream, self.branches.adopt_branches(options)),
                 AdminRequest::CloseBranches => send_response(stream, self.branches.close_branches()),
+                AdminRequest::RequireClosedBranches => send_response(stream, self.branches.require_closed_branches()),
                 AdminRequest::RunDrill => send_response(stream, self.archive.run_drill().map_err(Into::into)),
                 AdminRequest::GetStatus => {
                     send_response(stream, self.runtime.block_on(self.server.get_status()).map_err(Into::into))

@@ -109,6 +109,10 @@ impl Loader {
             Vec::from_iter(keys.filter(|key| plan.get_action(key).is_write() && key_hashes.insert(hash_key(key))));
         let client = &mut self.client;
         if let (Destination::Site, [_, ..]) = (&self.destination, &keys[..]) {
+            // An exported value may include an increment that an outbox of an open branch would apply again.
+            if rows.iter().any(Row::is_from_export) {
+                client.require_closed_branches()?;
+            }
             // No live write is saved from here to the commit, so the versions stay current.
             client.stage_writes(Vec::new())?;
             let summaries = request_for_keys(keys.iter().copied().cloned(), |keys| client.summarize_records(keys))?;

@@ -138,6 +138,10 @@ impl Row {
         matches!(self.change.operation, Operation::Patch | Operation::Increment)
     }
 
+    fn is_from_export(&self) -> bool {
+        self.exported_position.is_some() || self.is_from_csv_export
+    }
+
     /// Returns the approximate memory of the row.
     fn measure_bytes(&self) -> usize {
         const OVERHEAD_BYTES: usize = 256;
