@@ -607,6 +607,20 @@ fn a_row_of_unknown_words_that_interrupts_a_table_needs_the_header_line() {
 }
 
 #[test]
+#[should_panic(expected = "known issue")]
+fn a_second_table_of_only_text_is_refused() {
+    let result = read_changes("t.csv", "id,ward\na,north\nb,south\n\nsku,colour\nx,red\n", "");
+    assert!(result.is_err(), "known issue: the second table is imported under the first one's names");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_translated_boolean_in_a_resaved_export_is_refused() {
+    let result = read_changes("t.csv", "_collection;_id;is_open\r\nt;7;WAHR\r\n", "");
+    assert!(result.is_err(), "known issue: the boolean becomes text");
+}
+
+#[test]
 fn a_word_among_numbers_is_data_if_its_row_continues_the_table() {
     for file in [
         "id,titre\nP8,30\nP9,41\nP10,negative\nP11,70\n",
