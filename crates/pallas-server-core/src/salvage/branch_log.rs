@@ -16,7 +16,7 @@ use super::Replay;
 use super::effects::is_edit;
 use super::history::{KeyEntry, create_resolution_key, replay_entries};
 use super::origins::{ChangeId, Origin, Rank, list_change_ids};
-use super::queries::{QueryFailure, QueryResult, QueryRunner, find_receipt, list_attachments, read_logged_entries};
+use super::queries::{QueryFailure, QueryResult, QueryRunner, find_receipt, read_changes, read_logged_entries};
 use super::source::SalvagedWrite;
 use crate::erasure::SERVER_AUTHOR;
 
@@ -339,8 +339,9 @@ impl LogReader for BranchLog<'_> {
         let first_key = RecordKey { collection: ATTACHMENT_COLLECTION.into(), id: prefix.into() };
         let pushed = self.cache.pushed_keys.range(&first_key..);
         let pushed = pushed.take_while(|key| key.collection == ATTACHMENT_COLLECTION && key.id.starts_with(prefix));
-        let logged = list_attachments(self.run_query, prefix)?.into_iter();
-        Ok(logged.map(|attachment| attachment.key.create_descriptor_key()).chain(pushed.cloned()).collect())
+        // A list would omit the descriptors that this log has since deleted, or hidden by the deletion of their record.
+        let logged = read_changes(self.run_query, ATTACHMENT_COLLECTION, prefix, WritePosition(0))?.into_iter();
+        Ok(logged.map(|entry| entry.key).chain(pushed.cloned()).collect())
     }
 
     /// No query lists the producers of the branch, so this searches those that the evaluation has met.
