@@ -207,9 +207,12 @@ impl Cache {
 
     /// Returns whether the rows of [`Table::Subscribed`] match the subscriptions.
     pub(super) fn load_subscriptions(&mut self, storage: &dyn Storage) -> Result<bool, StorageError> {
-        let selections: Vec<(Slot, String, Selection)> =
-            load_row(storage, Table::ClientState, SELECTIONS_KEY)?.unwrap_or_default();
-        let mut is_intact = !selections.is_empty();
+        let Some(selections) = load_row::<Vec<(Slot, String, Selection)>>(storage, Table::ClientState, SELECTIONS_KEY)?
+        else {
+            return Ok(false);
+        };
+        // The scan may not have made all records of the last subscription evictable.
+        let mut is_intact = !selections.is_empty() || !storage.list_keys(Table::Subscribed, &[], 1)?.is_empty();
         for (slot, name, selection) in selections.into_iter().filter(|(slot, ..)| slot.0 < Slot::COUNT) {
             let mut subscription = self.create_subscription(name, selection);
             subscription.progress = load_progress_row(storage, &[slot.0])?;

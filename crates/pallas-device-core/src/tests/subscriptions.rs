@@ -361,3 +361,20 @@ fn a_record_that_a_later_page_omits_is_missing_despite_an_own_saved_patch() {
     assert!(fixture.client.list_subscriptions()[0].position.is_some());
     assert_eq!(fixture.read_record("z"), Ok(Value::Null));
 }
+
+#[test]
+fn a_restart_during_the_release_of_the_last_subscription_keeps_its_records() {
+    let (mut fixture, ids) = (Fixture::create_online(), ["a", "b", "c", "d"]);
+    ids.into_iter().for_each(|id| fixture.server.save_change(create_change(id, Put, json!({"ward": 1}))));
+    subscribe_to_prefix(&mut fixture, "");
+    fixture.exchange_messages();
+    fixture.storage.slice_row_count = Some(1);
+    let name = fixture.client.list_subscriptions().remove(0).name;
+    fixture.client.set_subscription(&mut fixture.storage, &name, None).unwrap();
+    assert!(fixture.storage.sum_value_bytes(Table::Subscribed) > 0, "the release must be unfinished");
+
+    fixture.restart();
+
+    ids.into_iter().for_each(|id| assert_eq!(fixture.read_record(id), Ok(json!({"ward": 1})), "record {id}"));
+    assert_eq!(fixture.storage.sum_value_bytes(Table::Subscribed), 0);
+}
