@@ -22,4 +22,6 @@ position of a list, or as a change of the same filter. Keying changes by their f
 old number must not vouch for it.
 
 What remains: a plain position from the old branch is accepted if a list on the same device had exactly that position in the new one,
-or if it comes from another device. Cursors have neither gap.
+or if it comes from another device. Cursors have neither gap. Both are known issues, and skipped a change on real processes. In the first, the
+request equals a valid one. Accepting only the positions shown since the start would reduce the second to the first, but would refuse
+every stored position after each restart, for the rest of the site's life.

@@ -21,7 +21,7 @@ Now every read masks, and every path into the log filters, by the same index of 
 |---|---|
 | Refuse the id for ever | Not built. A patient who returns gets the same number. |
 | Compare the write's time with the marker's | Not built. One wrong clock either revives a record or destroys a new one. |
-| The device records which marker it knew before each write (chosen) | Exact, and costs a message only for a write to an erased id. A device of 0.2 cannot answer, so two of three signs decide for it. |
+| The device records which marker it knew before each write (chosen) | Exact, and costs a message only for a write to an erased id. A pending write of 0.2 has no such record, so it counts as knowing the markers that its device had applied at the upgrade. It can thus restore an erased record, which is a known issue. The opposite guess would destroy the value of a record that was created again after the erasure. |
 
 Completion is not recorded as steps. A survey derives it from the markers and the manifest, so a successor, a restored backup and a
 forced recovery need no code of their own.

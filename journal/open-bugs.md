@@ -12,7 +12,6 @@ these by reading or saw them once, and none has a test.
 - `salvaged_attachment_conflict` blocked once in five runs on an overloaded machine.
 - A subscription still stops if reads bring over 4% of the cap while the outbox is full, or a new record on a full disk.
 - An upload of 0.3.0 of a multiple of 256 KiB can be published again, and the retry of any other is refused.
-- A power loss can undo the first mark of a record, so a `put` from a draft that outlives it does not conflict with a deletion ([read-marks.md](read-marks.md)).
 - Once, offline and with a cap of 3 MB, a pending `put` of a deleted record made a partial list show the device's own upload, which another device had replaced before that deletion.
 - A snapshot of a running process is not detected as a copy.
 - A blind `put` over the later record of a retained one is erased, also if its author saw that record in the history.
@@ -20,7 +19,6 @@ these by reading or saw them once, and none has a test.
 - A device from a rehearsal fences the real site. The clinic's open forms keep their versions through a forced recovery.
 - A fork's later enrolment may take an invitation from its earlier owner.
 - After an update by a standby of a later epoch, `--verify` misses the loss of the earlier value with the unsealed writes.
-- A pending write of 0.2.0 can restore an erased record if its device applied the marker during an interrupted upload, and was upgraded before the upload ended.
 - A cached row of 0.3.0 gives a false conflict if its own edit is older than the last 10,000 receipts. If the app has read its deletion on 0.3.0, its photo stays available offline.
 - If fragments have taken the reserve for seals, a subscription that has outgrown a small disk stalls the others.
 - An old disk without room for the manifest blocks a rebuild, and a standby deletes no older copy.

@@ -21,7 +21,19 @@ filter equals the second option. For a record in the filter the device sends ver
 "has read something, and nothing after the site's first write". That would count the first write itself as seen, so from
 format level 5 the envelope says that 1 stands for an unknown version.
 
-A read takes no fsync, so a power loss can still undo the first mark of a record. An fsync in each read would close that.
+## Power loss
+
+A read takes no fsync, so a power loss can undo the first mark of a record. The store then equals one whose app never read
+it. That is a known issue, because each option has a cost:
+
+| Option | Cost |
+|---|---|
+| Sync each first mark, or its key in the filter | An fsync in each read of a new record |
+| A durable flag "marks may be unsynced", which fills the filter at the next start | A killed process leaves the flag set too, so most phones would have a full filter for ever. In the fixture, a full filter kept a creation under a new id `applied`, but listed one under a reused id and the second of two equal ones |
+| Clear that flag soon after a read | Two fsyncs for each isolated read |
+
+Not tried: a boot id in the flag would tell a killed process from a reboot. The flag must be durable before the answer, whereas
+the runtime queues the marks and does not wait for them.
 
 ## Hidden members
 

@@ -148,3 +148,23 @@ fn a_patch_under_a_former_scalar_conflicts_only_if_it_replaces_a_member() {
         assert_eq!(has_foreign_value, expected == Applied);
     }
 }
+
+/// Known issue: the store has no trace of a read that a power loss has undone.
+#[test]
+#[should_panic(expected = "the put has undone the deletion without a conflict")]
+fn a_put_conflicts_with_a_deletion_after_a_power_loss_has_undone_its_first_mark() {
+    let mut fixture = create_site(2);
+    fixture.exchange_messages();
+    fixture.storage.finish_transaction();
+    let mut durable_storage = fixture.storage.clone();
+    assert_eq!(fixture.read_record("a"), Ok(json!({"allergy": "penicillin"})));
+    if fixture.storage.finish_transaction() {
+        durable_storage = fixture.storage.clone();
+    }
+
+    fixture.storage = durable_storage;
+    fixture.restart();
+    fixture.server.save_change(create_change("a", Delete, Value::Null));
+
+    assert_eq!(save_put(&mut fixture, "a"), Overwrote, "the put has undone the deletion without a conflict");
+}

@@ -12,6 +12,7 @@ use pallas_wire::query::{Query, Selection};
 use pallas_wire::write::{Change, Write};
 use serde_json::{Value, json};
 
+use super::erasure::erase_record;
 use super::fixture::{Fixture, create_change, create_key};
 use crate::cache::{CacheEntry, Selector};
 use crate::rows::store_row;
@@ -136,15 +137,42 @@ fn ask_known_position(fixture: &mut Fixture, write_id: WriteId) -> Option<WriteP
     fixture.take_requests().into_iter().find_map(find_answer).unwrap()
 }
 
-#[test]
-fn a_pending_write_of_release_0_2_knows_of_the_markers_that_were_applied_at_the_upgrade() {
-    let mut fixture = Fixture::create_offline();
+/// Leaves a `put` of the record "1" in the empty outbox as release 0.2 did, whose producers have no store tag.
+fn store_put_of_release_0_2(fixture: &mut Fixture) -> WriteId {
     let id = WriteId { producer: ProducerId([1; 12]), sequence: 1 };
     let write =
         Write { id, previous_producer_write: None, time_ms: 0, changes: vec![create_change("1", Put, json!({}))] };
     fixture.submit_write("1", Put, json!({}));
     fixture.downgrade_outbox(|_| {});
     store_row(&mut fixture.storage, Table::Outbox, &0_u64.to_be_bytes(), &write).unwrap();
+    id
+}
+
+/// Known issue: release 0.2 did not store whether a write preceded a marker.
+#[test]
+#[should_panic(expected = "the write claims a marker that followed it")]
+fn a_pending_write_of_release_0_2_knows_of_no_marker_that_followed_it() {
+    let mut fixture = Fixture::create_offline();
+    fixture.server.save_change(create_change("1", Put, json!({"note": "secret"})));
+    let write_id = store_put_of_release_0_2(&mut fixture);
+    erase_record(&mut fixture, "1");
+    let marker_position = fixture.server.get_position();
+    // Release 0.2 applies a marker while its writes are pending. The connection ends before their upload.
+    store_row(&mut fixture.storage, Table::ClientState, b"erased position", &marker_position).unwrap();
+    fixture.notice.erased_position = marker_position;
+
+    fixture.restart();
+    fixture.connect();
+
+    // By rule E4, the server keeps the value of a write that knows of the marker.
+    let known_position = ask_known_position(&mut fixture, write_id);
+    assert!(known_position < Some(marker_position), "the write claims a marker that followed it: {known_position:?}");
+}
+
+#[test]
+fn a_pending_write_of_release_0_2_knows_of_the_markers_that_were_applied_at_the_upgrade() {
+    let mut fixture = Fixture::create_offline();
+    let id = store_put_of_release_0_2(&mut fixture);
 
     // The second start follows a later marker.
     for applied_position in [5, 9].map(WritePosition) {

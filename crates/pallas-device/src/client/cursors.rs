@@ -89,6 +89,19 @@ impl ShownPositions {
     fn contains(&self, cursor: ChangeCursor, filter: &ChangeFilter) -> bool {
         self.0.iter().any(|(shown, own_filter)| *shown == cursor && own_filter.as_ref().is_none_or(|own| own == filter))
     }
+
+    /// Adds `branch` to the plain `cursor`. `reused_position` bounds the positions that the device showed in earlier branches.
+    fn resolve_position(
+        &self,
+        cursor: ChangeCursor,
+        filter: &ChangeFilter,
+        branch: BranchId,
+        reused_position: WritePosition,
+    ) -> Result<ChangeCursor, ClientError> {
+        let resolved = ChangeCursor { branch: Some(branch), ..cursor };
+        let is_current = cursor.position > reused_position || self.contains(resolved, filter);
+        if is_current { Ok(resolved) } else { cursor.check_branch(branch).map(|()| resolved) }
+    }
 }
 
 impl Device {
@@ -112,12 +125,46 @@ impl Device {
             return Ok(ChangeCursor { branch: Some(0), ..cursor });
         }
         let (branch, reused_position) = self.call_engine(|engine| Ok(engine.machine.get_branch_history())).await?;
-        let resolved = ChangeCursor { branch: Some(branch), ..cursor };
-        let is_current = cursor.position > reused_position || self.shown_positions.lock().contains(resolved, filter);
-        if is_current { Ok(resolved) } else { cursor.check_branch(branch).map(|()| resolved) }
+        self.shown_positions.lock().resolve_position(cursor, filter, branch, reused_position)
     }
 
     fn has_forced_recovery(&self) -> bool {
         self.get_epoch().generation > 0
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const NEW_BRANCH: BranchId = 1;
+
+    /// An app has this position from the branch before [`NEW_BRANCH`].
+    const OLD_POSITION: WritePosition = WritePosition(40);
+
+    fn resolve_old_position(shown: &ShownPositions, reused_position: u64) -> Result<ChangeCursor, ClientError> {
+        let filter = ChangeFilter::default();
+        shown.resolve_position(OLD_POSITION.into(), &filter, NEW_BRANCH, WritePosition(reused_position))
+    }
+
+    /// Known issue: a device that was enrolled after the forced recovery has shown no position of an earlier branch.
+    #[test]
+    #[should_panic(expected = "the old position resumes in the new branch")]
+    fn an_old_position_from_another_device_is_refused() {
+        let result = resolve_old_position(&ShownPositions::default(), 0);
+        assert!(result.is_err(), "the old position resumes in the new branch: {result:?}");
+    }
+
+    /// Known issue: the request equals that of an app which follows the changes after that list.
+    #[test]
+    #[should_panic(expected = "the old position resumes in the new branch")]
+    fn an_old_position_is_refused_after_a_list_with_the_same_number() {
+        let mut shown = ShownPositions::default();
+        assert!(resolve_old_position(&shown, 1024).is_err());
+
+        shown.insert(ChangeCursor { position: OLD_POSITION, branch: Some(NEW_BRANCH) }, None);
+
+        let result = resolve_old_position(&shown, 1024);
+        assert!(result.is_err(), "the old position resumes in the new branch: {result:?}");
     }
 }
