@@ -49,6 +49,15 @@ one. A record that this log has written must keep that value, or list it as over
 that none replaces a later one, and that a text is readable exactly if it is in the branch. Two variants of a seed take 0.1 s of a core in a
 release build. The first 32,000 seeds of the new design found 12 failures with 8 causes, which are among its pinned seeds.
 
+Seeds 400000..450000, with two variants each, then found five more: a purge that repeated forever a descriptor whose upload was erased (2), an
+adoption that deleted an upload whose parts had returned out of order, a batch that failed because an adoption had resolved its conflict, and a gap
+in the checker. Injected query failures consume random numbers, so the purge's two seeds no longer reach that state.
+
+A review found the comparison of conflicts weaker than 0.4.0's. It requires equal lists only if the sources return together, no stripe is lost and
+this log has not written. After an adoption it now requires every value that the branch listed, except for edited records. That showed that
+an adoption missed overwritten values. The site may list more than the branch, which is not checked. After these fixes, 2,000 seeds passed with all eight
+variants. The 50,000 were not repeated.
+
 The planner has 3,220 lines without tests, down from 3,771, where the review had estimated 700. The merge, the retries and the imports are gone, but
 an adoption needs the branch's log, and reusable ids need the purge.
 

@@ -149,6 +149,12 @@ impl Replay {
                 ..Change::new(key, entry.operation, entry.value.clone())
             });
         }
+        // A part of an upload cannot be evaluated without its own progress record, so it keeps its outcome.
+        for change in entries.values().filter(|change| is_progress_key(&change.entry.key)) {
+            if change.availability == Availability::Erased {
+                writes.remove(&change.id.write_id);
+            }
+        }
         let mut writes = Vec::from_iter(writes.into_values());
         writes.sort_by_key(|(rank, _)| *rank);
         Ok(writes.into_iter().map(|(_, admitted)| admitted).collect())

@@ -14,7 +14,7 @@ use pallas_wire::write::{AdmittedWrite, Authorization, Change, Rules};
 
 use super::Replay;
 use super::effects::{Effects, list_edited_members};
-use super::history::{create_resolution_key, is_listable, parse_resolution_key};
+use super::history::{Source, create_resolution_key, is_listable, parse_resolution_key};
 use super::origins::{Origin, Rank};
 use super::queries::{QueryResult, QueryRunner, find_receipt, read_version};
 use super::replay::MAX_PLAN_BYTES;
@@ -94,7 +94,9 @@ impl Replay {
             if let Some(position) = parse_resolution_key(&change.key) {
                 let position = self.map_conflict_position(run_query, position)?;
                 guarded.key = position.map_or(guarded.key, create_resolution_key);
-                is_omitted = position.is_none();
+                // An adoption may have resolved the conflict, which must not fail the rest of the write.
+                let resolutions = self.read_key_entries(run_query, &guarded.key, WritePosition(0))?;
+                is_omitted = position.is_none() || resolutions.iter().any(|logged| logged.source == Source::Generated);
             } else {
                 // The version is read first, so that a rival which the search misses fails the precondition.
                 let version = read_version(run_query, &change.key)?;

@@ -213,6 +213,9 @@ impl Replay {
             let version = read_version(run_query, key)?;
             // A later version is a write that `history` lacks, which fails the precondition.
             let value = replay_entries(Default::default(), kept).to_record().map(|record| record.value);
+            // Admission rejects a descriptor whose upload is erased, so the next attempt deletes it.
+            let last = &history[history.len() - 1].0;
+            let value = value.filter(|_| last.source != Source::Generated || last.entry.outcome != Outcome::Erased);
             let change = create_state_change(key, value, version.min(previous_position));
             return Ok(vec![self.generate_write(&(key, previous_position, erased.len()), time_ms, vec![change])]);
         }

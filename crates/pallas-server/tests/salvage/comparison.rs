@@ -91,6 +91,19 @@ impl<'a> Comparison<'a> {
         assert_eq!(actual, expected, "{}", self.describe_logs());
     }
 
+    /// Requires that the conflicts show every value that those of the branch do, as rejected or as overwritten. The
+    /// records of `edited_ids` may have kept their own conflicts instead.
+    pub fn assert_branch_values_listed(&self, edited_ids: &BTreeSet<&str>) {
+        // An app's resolution that failed in the branch may succeed here.
+        let resolutions =
+            self.branch_entries.iter().filter(|entry| entry.key.collection == RESOLVED_CONFLICT_COLLECTION);
+        let resolved_ids = BTreeSet::from_iter(resolutions.map(|entry| &*entry.key.id));
+        let expected = list_conflict_values(&self.branch.log, &resolved_ids);
+        let actual = list_conflict_values(self.log, &BTreeSet::new());
+        let missing = Vec::from_iter(expected.difference(&actual).filter(|(id, _)| !edited_ids.contains(id)));
+        assert!(missing.is_empty(), "{missing:?} are not listed, {}", self.describe_logs());
+    }
+
     /// Requires that each record of [`Self::list_own_ids`] has this log's value. If it `may_be_adopted`, it may instead
     /// have the branch's state, and must then list that value as overwritten.
     pub fn assert_own_values(&self, may_be_adopted: bool) {
@@ -136,17 +149,25 @@ impl<'a> Comparison<'a> {
             assert_eq!(write_counts.get(&original.write_id), Some(&1), "{original:?}, {}", self.describe_logs());
             ranks.insert(original.write_id, original.position);
             let ids = [original.write_id, derive_write_id(original.write_id, &original.key)];
+            // A restored tail is evaluated again, so an app's resolution that failed in the branch may succeed here.
+            let requests_resolution = |id| {
+                self.branch_entries
+                    .iter()
+                    .any(|entry| entry.write_id == id && *entry.key.id == original.position.0.to_string())
+            };
             let is_listed = |entry: &LogEntry| {
                 conflicts.iter().any(|conflict| conflict.entry.position == entry.position)
                     || resolutions.get(&entry.position.0).is_some_and(|&id| {
-                        is_generated_by_salvage(id) || branch_resolutions.contains_key(&original.position.0)
+                        is_generated_by_salvage(id)
+                            || branch_resolutions.contains_key(&original.position.0)
+                            || requests_resolution(id)
                     })
             };
             let mut copies = entries.iter().filter(|entry| {
                 ids.contains(&entry.write_id) && (&entry.key, &entry.value) == (&original.key, &original.value)
             });
             let is_required = find_record_id(&original.key).is_some()
-                && original.outcome.is_effective()
+                && (original.outcome.is_effective() || !branch_resolutions.contains_key(&original.position.0))
                 && !original.value.is_empty();
             assert!(
                 !is_required
@@ -249,25 +270,27 @@ fn is_upload_erased(log: &Log, LogEntry { key, value, .. }: &LogEntry) -> bool {
     upload.is_some_and(|upload| log.store.get_erasures().find_erasure(&upload).is_some())
 }
 
-/// An erased entry reads as a `delete`. So if `log` has erasures, conflicts without a value are omitted. So is
-/// a patch that has overwritten only the removal of an erased member, which nobody can evaluate again.
-fn describe_conflicts(log: &Log, skipped_ids: &BTreeSet<&str>) -> Vec<String> {
-    let erasures = log.store.get_erasures();
-    let has_erasures = !erasures.is_empty();
+/// Lists the open conflicts, except a patch that has overwritten only the removal of an erased member. It has replaced no
+/// value, and nobody can evaluate it again.
+fn list_comparable_conflicts(log: &Log) -> impl Iterator<Item = Conflict> {
     let replaces_no_value = |Conflict { entry, previous }: &Conflict| {
         let parse_members =
             |value: &[u8]| serde_json::from_slice::<BTreeMap<String, serde_json::Value>>(value).unwrap_or_default();
         let members = previous.as_ref().map(|record| parse_members(&record.value)).unwrap_or_default();
         (entry.operation, entry.outcome) == (Operation::Patch, Outcome::Overwrote)
-            && erasures.find_erasure(&entry.key).is_some()
+            && log.store.get_erasures().find_erasure(&entry.key).is_some()
             && parse_members(&entry.value).keys().all(|name| !members.contains_key(name))
     };
-    let conflicts = log.list_conflicts().into_iter().filter(|conflict| !replaces_no_value(conflict)).filter(
-        |Conflict { entry, .. }| {
-            find_record_id(&entry.key).is_some_and(|id| !skipped_ids.contains(id))
-                && (!has_erasures || !entry.value.is_empty() && !is_upload_erased(log, entry))
-        },
-    );
+    log.list_conflicts().into_iter().filter(move |conflict| !replaces_no_value(conflict))
+}
+
+/// An erased entry reads as a `delete`. So if `log` has erasures, conflicts without a value are omitted.
+fn describe_conflicts(log: &Log, skipped_ids: &BTreeSet<&str>) -> Vec<String> {
+    let has_erasures = !log.store.get_erasures().is_empty();
+    let conflicts = list_comparable_conflicts(log).filter(|Conflict { entry, .. }| {
+        find_record_id(&entry.key).is_some_and(|id| !skipped_ids.contains(id))
+            && (!has_erasures || !entry.value.is_empty() && !is_upload_erased(log, entry))
+    });
     let describe_conflict = |Conflict { entry, previous }| {
         // Only the previous value of an overwrite is lost. Whether a descriptor is listed depends on its record.
         let previous = previous.filter(|_| entry.outcome == Outcome::Overwrote && entry.key.collection == COLLECTION);
@@ -278,6 +301,18 @@ fn describe_conflicts(log: &Log, skipped_ids: &BTreeSet<&str>) -> Vec<String> {
         )
     };
     conflicts.map(describe_conflict).sorted().collect()
+}
+
+/// Returns the rejected and the overwritten values of the open conflicts, each with the id of its record.
+fn list_conflict_values(log: &Log, skipped_positions: &BTreeSet<&str>) -> BTreeSet<(&'static str, Bytes)> {
+    let find_value = |Conflict { entry, previous }| {
+        let value = if entry.outcome == Outcome::Overwrote { previous?.value } else { entry.value.clone() };
+        let listed = LogEntry { value, ..entry };
+        let id = find_record_id(&listed.key)?;
+        (!listed.value.is_empty() && !is_upload_erased(log, &listed)).then_some((id, listed.value))
+    };
+    let is_included = |conflict: &Conflict| !skipped_positions.contains(&*conflict.entry.position.0.to_string());
+    list_comparable_conflicts(log).filter(is_included).filter_map(find_value).collect()
 }
 
 /// Returns the texts `<NUMBER>` that any query of `log` can return.

@@ -21,7 +21,18 @@ use self::comparison::{Comparison, describe_log};
 use self::recovered_site::{RecoveredSite, Variant};
 
 /// Each of these has found a bug. They reach their cases only while the generator is unchanged.
-const EARLIER_FAILED_SEEDS: [u64; 34] = [
+const EARLIER_FAILED_SEEDS: [u64; 45] = [
+    41,
+    71,
+    170,
+    579,
+    878,
+    941,
+    420847,
+    421885,
+    429972,
+    433605,
+    433703,
     306810,
     308910,
     2280,
@@ -113,6 +124,7 @@ fn run_variant(seed: u64, branch: &Branch, variant: Variant) -> usize {
     let comparison = Comparison::new(&site.log, branch);
     comparison.assert_equal_values(&comparison.list_own_ids());
     comparison.assert_own_values(true);
+    comparison.assert_branch_values_listed(&comparison.list_linked_ids(comparison.list_own_ids()));
     comparison.assert_equal_erasures(false);
 
     // Every start of a server reads the batches again.

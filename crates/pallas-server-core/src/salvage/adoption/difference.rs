@@ -112,10 +112,14 @@ impl Replay {
             let mut is_listed = *availability != Availability::Intact;
             for logged in logged_entries {
                 let outcome = logged.entry.outcome;
-                let is_equivalent =
+                let mut is_equivalent =
                     outcome != Outcome::Applied && outcome.is_effective() == entry.outcome.is_effective();
+                if is_open && is_equivalent && outcome.is_effective() {
+                    is_equivalent =
+                        self.has_branch_previous_value(run_query, history, &logged.entry, &changes[..=index])?;
+                }
                 let is_visible = !self.erasures.is_erased(&logged.entry);
-                is_listed |= is_equivalent && is_visible
+                is_listed |= is_equivalent && is_visible && logged.is_open_conflict()
                     || matches!(logged.resolution, Some(Resolution::App | Resolution::Branch));
                 // It may have overwritten a value of this log.
                 let is_needed = is_open && is_equivalent || outcome == Outcome::Overwrote && difference.is_edited;
@@ -130,6 +134,32 @@ impl Replay {
         Ok(())
     }
 
+    /// Returns whether `overwrite`, an entry of `history`, lists the previous value that it did as the last of `changes`.
+    fn has_branch_previous_value(
+        &self,
+        run_query: QueryRunner<'_>,
+        history: &[KeyEntry],
+        overwrite: &LogEntry,
+        changes: &[BranchEntry],
+    ) -> QueryResult<bool> {
+        let Some((change, earlier_changes)) = changes.split_last() else { return Ok(true) };
+        let Some(expected) = replay_value(earlier_changes.iter().map(|change| &change.entry)) else { return Ok(true) };
+        let is_earlier = |logged: &&KeyEntry| logged.entry.position < overwrite.position;
+        if let Some(key) = find_record_key(&overwrite.key, &expected).filter(|key| *key != overwrite.key) {
+            // A deleted record hides the previous descriptor.
+            let record_history = self.read_key_entries(run_query, &key, WritePosition(0))?;
+            let record_changes = self.list_branch_entries(run_query, &key, &record_history, &BTreeMap::new())?;
+            let record_changes = record_changes.into_iter().filter(|other| other.rank < change.rank);
+            let entries = record_history.iter().filter(is_earlier).map(|logged| logged.entry.clone());
+            if replay_state(&key, record_changes.map(|other| other.entry), |_| false) == State::Deleted {
+                return Ok(true);
+            } else if replay_state(&key, entries, |_| false) == State::Deleted {
+                return Ok(false);
+            }
+        }
+        Ok(replay_value(history.iter().filter(is_earlier).map(|logged| &logged.entry)) == Some(expected))
+    }
+
     /// Returns a conflict with the value that the branch lists for the change `id`, unless the log has it. That is the
     /// value of `entry`, or the one after `earlier_changes` if it has overwritten that.
     fn create_listing(
@@ -139,13 +169,14 @@ impl Replay {
         entry: &LogEntry,
         earlier_changes: &[BranchEntry],
     ) -> QueryResult<Option<AdmittedWrite>> {
-        let mut change = convert_entry(entry);
+        let (mut change, mut effect_count) = (convert_entry(entry), 0);
         if entry.outcome == Outcome::Overwrote {
-            let previous =
-                replay_entries(KeyState::default(), earlier_changes.iter().map(|change| change.entry.clone()));
-            change = create_state_change(&entry.key, previous.to_record().map(|record| record.value), WritePosition(0));
+            let previous = replay_value(earlier_changes.iter().map(|change| &change.entry));
+            change = create_state_change(&entry.key, previous, WritePosition(0));
+            // A later adoption may know more of `earlier_changes`, and must then list the other value.
+            effect_count = earlier_changes.iter().filter(|change| change.entry.outcome.is_effective()).count();
         }
-        let admitted = self.generate_write(&(id, entry.outcome), entry.time_ms, vec![change]);
+        let admitted = self.generate_write(&(id, entry.outcome, effect_count), entry.time_ms, vec![change]);
         let (device, authorization) = (entry.device.clone(), Authorization::create_rejection(Outcome::Conflict));
         Ok(find_receipt(run_query, admitted.write.id)?.is_none().then_some(AdmittedWrite {
             device,
@@ -153,6 +184,11 @@ impl Replay {
             ..admitted
         }))
     }
+}
+
+/// Returns the value of a key after `entries`.
+fn replay_value<'a>(entries: impl Iterator<Item = &'a LogEntry>) -> Option<Bytes> {
+    replay_entries(KeyState::default(), entries.cloned()).to_record().map(|record| record.value)
 }
 
 /// Returns the state of `key` after `entries`. A descriptor counts as deleted if its upload `is_erased`.

@@ -46,15 +46,23 @@ fn map_write_ids(log: &[LogEntry]) -> BTreeMap<&RecordKey, BTreeSet<WriteId>> {
     ids
 }
 
+/// Returns the origins that `entries` state, each as a pair of a change id and its origin.
+fn list_origins<'a>(entries: impl IntoIterator<Item = &'a LogEntry>) -> impl Iterator<Item = serde_json::Value> {
+    let lists = entries.into_iter().filter(|entry| entry.key.collection == ORIGIN_COLLECTION);
+    let lists = lists.filter_map(|entry| serde_json::from_slice::<serde_json::Value>(&entry.value).ok());
+    lists.flat_map(|list| list["origins"].as_array().cloned().unwrap_or_default())
+}
+
+fn parse_write_id(origin: &serde_json::Value) -> Option<WriteId> {
+    serde_json::from_value(origin[0]["write_id"].clone()).ok()
+}
+
 /// Returns the writes whose exact position in `branch` the origins of `log` state.
 fn list_ranked_writes(log: &[LogEntry], branch: BranchId) -> BTreeSet<WriteId> {
-    let lists = log
-        .iter()
-        .filter(|entry| entry.key.collection == ORIGIN_COLLECTION && entry.key.id.starts_with(&format!("{branch}/")));
-    let lists = lists.filter_map(|entry| serde_json::from_slice::<serde_json::Value>(&entry.value).ok());
-    let origins = lists.flat_map(|list| list["origins"].as_array().cloned().unwrap_or_default());
+    let prefix = format!("{branch}/");
+    let origins = list_origins(log.iter().filter(|entry| entry.key.id.starts_with(&prefix)));
     let exact = origins.filter(|origin| origin[1]["rank"]["batch_offset"].is_null());
-    exact.filter_map(|origin| serde_json::from_value(origin[0]["write_id"].clone()).ok()).collect()
+    exact.filter_map(|origin| parse_write_id(&origin)).collect()
 }
 
 impl History {
@@ -152,12 +160,13 @@ impl History {
     /// Returns whether `entry` is an own write of `branch` that a later salvaged marker could have erased with its record.
     fn may_be_covered(&self, branch: BranchId, entry: &LogEntry) -> bool {
         let (log, is_own) = (self.get_entries(branch), |id| self.is_own_write(branch, id));
-        // A purge precedes its marker.
+        // A purge precedes its marker, and follows the origin of that marker.
+        let has_origin = |id| list_origins(log).any(|origin| parse_write_id(&origin) == Some(id));
         let is_salvaged_marker = |(&id, key): (&WriteId, &RecordKey)| {
             let index = self.logs[&branch].first_indexes.get(&id);
             *key == entry.key
                 && self.is_logged_elsewhere(branch, id)
-                && index.is_none_or(|&index| index as u64 >= entry.position.0)
+                && index.map_or_else(|| has_origin(id), |&index| index as u64 >= entry.position.0)
         };
         is_own(entry.write_id)
             && self.erasures.marker_writes.iter().any(is_salvaged_marker)
