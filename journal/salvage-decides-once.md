@@ -71,6 +71,23 @@ an adoption needs the branch's log, and reusable ids need the purge.
 - That an erased record's chunks are recognised by their key. Only the progress record of the same write names the record, and a second pass
   logged the bytes again.
 
+## A false alarm, and an open loss
+
+At 7c03d20f, the simulator's seed 91014690 reported that an erased write followed each erasure of its record. It did not. The patch was issued at 37 s, after an
+erasure at 28 s, and is in the shared prefix. The operator ordered a second erasure at 155 s, which the old branch appended without a quorum and never served.
+Its purge erased the patch at 214.9 s, and its marker followed at 215.3 s. The checker dated an erasure only when a server served it, so it missed this one during the purge.
+It now also accepts the purge of an entry that was issued before the order of an unserved erasure, if the log has the origin of that marker. It already accepted
+those entries once the marker was served. With that change alone, the seed has the same trace at that commit, and passes.
+
+A different loss is real, and open. An envelope names one marker, and the first notice of the new branch replaces it. The log learns what a device knew of
+the old branch only from its pending writes. So a device that rejoins with an empty outbox counts as uninformed, and a salvaged marker covers the record that it
+creates again. The expected failure shows that the envelope omits the marker. `a_salvaged_erasure_covers_the_writes_that_knew_of_no_erasure` shows the erasure of such a write.
+
+| Option, none built | Obstacle |
+|---|---|
+| Keep the old marker in the envelope until the new branch has its own | Any later marker, also of another record, loses the knowledge again |
+| Report the old branch's marker at the rejoin, and log it for the store | It needs a new message and a stored row. The device also reads the rolled-back record again, so a `put` of that value would count as informed and outlast the erasure |
+
 ## What remains inexact
 
 An evaluation reads `{}` for an erased value. So an unsealed patch that overwrote only the removal of an erased member is not listed, and an

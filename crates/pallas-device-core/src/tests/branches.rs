@@ -163,6 +163,27 @@ fn an_envelope_keeps_its_branch_and_its_marker() {
     assert_eq!(requests.iter().filter_map(ClientRequest::list_envelopes).concat(), expected);
 }
 
+/// A salvaged marker covers each write of the new branch for which the log lists no knowledge of it (rule E7).
+#[test]
+#[should_panic(expected = "the creation does not name the marker of branch 0")]
+fn a_creation_after_a_rejoin_with_an_empty_outbox_names_the_known_erasure() {
+    let mut fixture = Fixture::create_online();
+    fixture.notice.erased_position = WritePosition(5);
+    fixture.send_notice();
+
+    (fixture.server, fixture.notice.erased_position) = Default::default();
+    fixture.client.replace_session(&mut fixture.storage, Some(Epoch { generation: 1, number: 1 })).unwrap();
+    fixture.server.branch = 1;
+    fixture.send_notice();
+    fixture.exchange_messages();
+    fixture.submit_write("erased", Put, json!({"note": "new"}));
+
+    let envelopes = fixture.take_requests().iter().filter_map(ClientRequest::list_envelopes).concat();
+    let branches = Vec::from_iter(envelopes[0].context.list_branches());
+    assert_ne!(branches[0], 0, "the device has not joined the new branch");
+    assert!(branches.contains(&0), "the creation does not name the marker of branch 0");
+}
+
 #[test]
 fn a_write_before_the_first_session_belongs_to_the_branch_of_that_session() {
     let (mut fixture, first_epoch) = (Fixture::create_offline(), Epoch { generation: 1, number: 1 });

@@ -66,6 +66,8 @@ pub(crate) struct ErasureMonitor {
     erased_keys: BTreeSet<RecordKey>,
     /// The writes that the operator has ordered, with the key that each erases.
     pub marker_writes: BTreeMap<WriteId, RecordKey>,
+    /// When the operator ordered each of those.
+    pub ordered_at: BTreeMap<WriteId, Duration>,
     /// When any server first served each of those.
     served_at: BTreeMap<WriteId, Duration>,
 }
@@ -136,6 +138,17 @@ impl ErasureMonitor {
     fn may_precede_erasure(&self, entry: &LogEntry) -> bool {
         let erasures = self.served_at.iter().filter(|(id, _)| self.marker_writes[id] == entry.key);
         self.issued_at.get(&entry.write_id).map(|&(_, time)| time) < erasures.map(|(_, &time)| time).max()
+    }
+
+    /// Yields the erasures of the record of `entry` that were ordered after it was issued, and that no server has served.
+    pub(super) fn iter_later_unserved_erasures(&self, entry: &LogEntry) -> impl Iterator<Item = WriteId> {
+        let issued_at = self.issued_at.get(&entry.write_id);
+        let later = self.ordered_at.iter().filter(move |(id, ordered_at)| {
+            self.marker_writes[id] == entry.key
+                && !self.served_at.contains_key(id)
+                && issued_at.is_some_and(|(_, time)| time < ordered_at)
+        });
+        later.map(|(&id, _)| id)
     }
 
     /// Returns false if a write that `is_own` to `log` has created the record of `entry` again after an erasure, and no

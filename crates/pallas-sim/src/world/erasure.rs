@@ -45,6 +45,7 @@ impl World {
             ErasureMarker::create_changes(id.producer.to_string(), ErasureReason::Record, std::slice::from_ref(&key));
         self.history.submit_write(id, None, None, changes.clone());
         self.history.erasures.marker_writes.insert(id, key);
+        self.history.erasures.ordered_at.insert(id, self.environment.now);
         let write = Write { id, previous_producer_write: None, time_ms: 1_800_000_000_000, changes };
         machine.log_erasure(epoch, vec![AdmittedWrite::new(write, "operator".into())]);
     }

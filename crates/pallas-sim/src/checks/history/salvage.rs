@@ -57,6 +57,10 @@ fn parse_write_id(origin: &serde_json::Value) -> Option<WriteId> {
     serde_json::from_value(origin[0]["write_id"].clone()).ok()
 }
 
+fn has_origin(log: &[LogEntry], write_id: WriteId) -> bool {
+    list_origins(log).any(|origin| parse_write_id(&origin) == Some(write_id))
+}
+
 /// Returns the writes whose exact position in `branch` the origins of `log` state.
 fn list_ranked_writes(log: &[LogEntry], branch: BranchId) -> BTreeSet<WriteId> {
     let prefix = format!("{branch}/");
@@ -100,6 +104,8 @@ impl History {
         environment.require(Check::SavedExactlyOnce, is_once && is_known, description);
         self.erasures.check_erased_positions(environment, &log.entries, entry, |erased| {
             self.may_be_covered(branch, erased)
+                // A purge precedes its marker, which its first branch may have appended without a quorum.
+                || self.erasures.iter_later_unserved_erasures(erased).any(|id| has_origin(&log.entries, id))
                 || self.has_missed_erasure(erased.write_id, &erased.key)
                 || log.first_indexes.contains_key(&derive_write_id(erased.write_id, &erased.key))
         });
@@ -161,12 +167,11 @@ impl History {
     fn may_be_covered(&self, branch: BranchId, entry: &LogEntry) -> bool {
         let (log, is_own) = (self.get_entries(branch), |id| self.is_own_write(branch, id));
         // A purge precedes its marker, and follows the origin of that marker.
-        let has_origin = |id| list_origins(log).any(|origin| parse_write_id(&origin) == Some(id));
         let is_salvaged_marker = |(&id, key): (&WriteId, &RecordKey)| {
             let index = self.logs[&branch].first_indexes.get(&id);
             *key == entry.key
                 && self.is_logged_elsewhere(branch, id)
-                && index.map_or_else(|| has_origin(id), |&index| index as u64 >= entry.position.0)
+                && index.map_or_else(|| has_origin(log, id), |&index| index as u64 >= entry.position.0)
         };
         is_own(entry.write_id)
             && self.erasures.marker_writes.iter().any(is_salvaged_marker)
