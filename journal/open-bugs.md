@@ -6,6 +6,9 @@ these by reading or saw them once, and none has a test.
 - On a standby of a server of 0.4 below format level 4, `pallas backup` writes into an empty mount point with a warning, and `backup_dir` into one with stray files. Batches that 0.3.0 logged have no checksum for a first backup.
 - A spare waits if other apps have filled the disks of nearly all devices. The [patch of 0.3.0](../experiments/timed-bursts/run) has a
   preallocated reserve for that.
+- The reference's spare reports its first progress after 13 s instead of 4, although the pull is running. It reports none until it has read the whole manifest, so a page probably arrives late.
+- After an adoption, an offline device may still hide the record's attachments. A spare of 0.4 ignores a closed branch.
+- A branch of level 5 is salvaged only once 7 devices of 0.5 have connected, and the status does not say so.
 - `check` cannot see a spare that is off, nor silent damage before an audit ([status-limits.md](status-limits.md)).
 - A large upload can take the unreserved space, so that a growing subscription is dropped. A resumable upload has no abort.
 - A device that took part in a forced recovery does not wait for its own saved write.
@@ -39,6 +42,6 @@ No fix was tried for these known issues:
 | `a_spare_that_lacks_the_root_names_its_holders` | The voters would need a new record with those names |
 | `a_full_site_serves_a_read_of_a_record_whose_write_waits_for_space` | An answer does not say whether it includes a write in the gap, so an overlay could apply an increment twice |
 
-Time slots settle six of the seven known seeds with hidden stations, but are [not in the product](uplink-slots.md).
+[link-gate.md](link-gate.md) says what stands in the way of slow hidden stations.
 
-Gaps in the checks: only a simulated test bounds the bytes that an old disk downloads; the real one bounds those that it writes. Also, the simulator treats keyless markers as equivalent.
+Gaps in the checks: only a simulated test bounds the bytes that an old disk downloads; the real one bounds those that it writes. The salvage comparison requires equal lists of conflicts only if the sources return together, and its writes have no envelopes. The simulator treats keyless markers as equivalent.

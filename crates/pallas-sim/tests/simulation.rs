@@ -37,6 +37,12 @@ fn the_seeds_of_former_wrong_answers_have_no_violation() {
 }
 
 #[test]
+#[should_panic(expected = "fails within a complete subscription")]
+fn a_subscribed_record_with_an_own_saved_edit_is_readable_offline() {
+    assert_eq!(pallas_sim::campaign::run_answers_seed(7_700_111_586, Options::default()).violations, [].into());
+}
+
+#[test]
 fn a_seed_replays_exactly_and_differs_from_the_next() {
     let run_range = |seeds| run_seeds(seeds, |seed| run_seed(seed, Options::default()));
     assert_eq!(run_range(0..10), run_range(0..10));
