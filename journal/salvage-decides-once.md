@@ -56,7 +56,8 @@ in the checker. Injected query failures consume random numbers, so the purge's t
 A review found the comparison of conflicts weaker than 0.4.0's. It requires equal lists only if the sources return together, no stripe is lost and
 this log has not written. After an adoption it now requires every value that the branch listed, except for edited records. That showed that
 an adoption missed overwritten values. The site may list more than the branch, which is not checked. After these fixes, 2,000 seeds passed with all eight
-variants. The 50,000 were not repeated.
+variants. Another 50,000 from 6100270000, with two variants each, then had five failures, all with shuffled sources: after the
+adoption the values are right, but one value that the branch listed is not listed. Their offsets are 6540, 30447, 33300, 37321 and 46696. The cause is not known.
 
 The planner has 3,220 lines without tests, down from 3,771, where the review had estimated 700. The merge, the retries and the imports are gone, but
 an adoption needs the branch's log, and reusable ids need the purge.

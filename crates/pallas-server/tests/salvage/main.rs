@@ -85,6 +85,14 @@ fn the_seeds_that_have_found_bugs_pass() {
     assert_eq!(list_failed_seeds(EARLIER_FAILED_SEEDS.into_iter()), [0; 0], "failed seeds");
 }
 
+#[test]
+#[should_panic(expected = "are not listed")]
+fn an_adoption_lists_every_value_that_the_branch_listed() {
+    let (seed, variant) =
+        (6_100_316_696, Variant { is_together: false, has_restored_tail: false, has_own_writes: false });
+    run_variant(seed, &generate_branch(seed), variant);
+}
+
 /// Returns the number of records that needed an adoption.
 fn run_variant(seed: u64, branch: &Branch, variant: Variant) -> usize {
     let mut site = RecoveredSite::new(seed, branch, variant);
