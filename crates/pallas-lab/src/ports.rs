@@ -1,9 +1,10 @@
 //! Allocates fixed addresses without clashes between the labs and tests that share a machine.
 
-use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, UdpSocket};
 use std::ops::Range;
 
 use anyhow::{Context, Result};
+use tokio::net::TcpSocket;
 
 /// Lies below the ephemeral range, which starts at 16384 on some systems, so that the kernel never assigns the port of
 /// a stopped node to another socket.
@@ -33,7 +34,7 @@ pub struct PortAllocator {
 impl PortAllocator {
     /// Returns an address on `ip` whose port is free for both TCP and UDP. All calls must pass the same `ip`.
     pub fn allocate_address(&mut self, ip: IpAddr) -> Result<SocketAddr> {
-        let is_free = |address: &SocketAddr| TcpListener::bind(address).is_ok() && UdpSocket::bind(address).is_ok();
+        let is_free = |address: &SocketAddr| probe_tcp_port(*address).is_ok() && UdpSocket::bind(address).is_ok();
         loop {
             if let Some(address) = self.unused_ports.by_ref().map(|port| SocketAddr::new(ip, port)).find(is_free) {
                 return Ok(address);
@@ -58,6 +59,15 @@ impl PortAllocator {
     }
 }
 
+/// Fails if a listener has `address`. The probe itself does not listen: a process that another thread is spawning keeps a
+/// copy of the socket until its `exec`, and only a listening copy would block the node that gets the port.
+fn probe_tcp_port(address: SocketAddr) -> std::io::Result<TcpSocket> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    Ok(socket)
+}
+
 #[cfg(test)]
 mod tests {
     use std::collections::HashSet;
@@ -70,6 +80,15 @@ mod tests {
         let addresses: HashSet<_> =
             (0..40).map(|index| allocators[index % 2].allocate_address(Ipv4Addr::LOCALHOST.into()).unwrap()).collect();
         assert_eq!(addresses.len(), 40);
+    }
+
+    #[cfg(target_os = "linux")]
+    #[test]
+    fn a_probe_notices_a_listener_and_never_blocks_one() {
+        let probe = probe_tcp_port(SocketAddr::new(draw_loopback_ip(), PORT_RANGE.start)).unwrap();
+        let address = probe.local_addr().unwrap();
+        let _listener = std::net::TcpListener::bind(address).unwrap();
+        assert!(probe_tcp_port(address).is_err());
     }
 
     #[cfg(target_os = "linux")]
