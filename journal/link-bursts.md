@@ -80,3 +80,22 @@ optimum, against a bound of 1.15. With large first steps of the duration ratio, 
 | `adverse` | 93 | 80 | none | Only the run of 100 MB above. A slow device's probe is planned at a fast device's cost |
 
 Not run: a mixed site at other rates, `pockets.toml`, and the 200 seeds of `random.toml`.
+
+## Weak and hidden links, on real processes
+
+`rebuild.toml` at `--scale 0.15` (52.9 MB), with an outage of 30 s. The releases alternated on seeds 58311 to 58313, on 10 cores for each link. The load
+ended about 90 s after the spare's start. The host stalled during the third run of 0.5, in which each spare also began a new election in the audit; repeat that seed.
+
+| Link | Release | Ready, s | Drain, s | Dropped packets, thousands |
+|---|---|--:|--:|--:|
+| 15 Mbit/s | 0.4.0 | 64.8, 54.7, 56.4 | unfinished | 19.8, 4.4, 6.4 |
+| | 0.5 | 56.9, 54.5, 70.0 | unfinished | 1.8, 1.4, 3.8 |
+| 25 Mbit/s | 0.4.0 | 37.4, 31.8, 31.3 | 18, 15, 17 | 6.7, 1.7, 0.9 |
+| | 0.5 | 34.7, 30.7, 33.2 | 18, 17, 33 | 0.5, 0.2, 0.2 |
+| 3 hidden groups | 0.4.0 | 58.3, 57.8, 58.8 | unfinished | 35, 37, 39 |
+| | 0.5 | 27.7, 26.9, 29.8 | 25, 31, 41 | 4.1, 8.3, 6.0 |
+
+The gain with hidden groups is clear. At 15 and 25 Mbit/s the drops fall, but at this size the gain in time is within the spread of the seeds.
+
+`apps.toml --scale 0.2`, one run on a shared machine, was ready after 26.6 s, but had not settled 700 s later. It saved about 215 writes a second, where about 230
+belong to connected devices, while the link carried only about 16 Mbit/s. The cause is not known, and 0.4.0 was not compared; suspect a false verdict of hidden stations first.
