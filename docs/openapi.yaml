@@ -394,7 +394,7 @@ paths:
   /v1/host:
     post:
       operationId: updateHost
-      summary: Report charging, suspension or a network change, or run scheduled work
+      summary: Report charging, suspension, the access point or a network change, or run scheduled work
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/HostUpdate"}}}}
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}}
@@ -745,6 +745,12 @@ components:
         charging: {type: boolean}
         suspended: {type: boolean}
         network_changed: {type: boolean}
+        access_point:
+          description: The Wi-Fi access point in use. It replaces the last report. An omitted member is unknown.
+          type: object
+          properties:
+            frequency_mhz: {type: [integer, "null"], description: "From 700 to 65535. Up to 0 means unknown."}
+            bssid: {type: [string, "null"], description: "Six hexadecimal bytes. 02:00:00:00:00:00 means unknown."}
         run_ms:
           description: Runs a round of scheduled work, and waits at most this long for its end.
           type: integer

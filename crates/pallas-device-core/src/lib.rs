@@ -124,6 +124,11 @@ impl Device {
         self.acceptor.is_in_background = is_in_background;
     }
 
+    /// Tells the connected servers, and those of later connections, which access point the device uses.
+    pub fn set_access_point(&mut self, access_point: pallas_wire::access_point::AccessPoint) {
+        self.acceptor.set_access_point(access_point);
+    }
+
     pub fn handle_input(&mut self, now: Instant, storage: &mut dyn Storage, input: Input) -> Result<(), StorageError> {
         let previous_server = self.acceptor.certified_server();
         match input {

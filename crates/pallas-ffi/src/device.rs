@@ -134,6 +134,12 @@ impl Device {
     pub async fn notify_network_change(&self) -> Result<()> {
         Ok(self.0.notify_network_change().await?)
     }
+
+    /// Tells the server which Wi-Fi access point the host uses, so that devices in different cells send at once.
+    /// Null, and the system's placeholders, mean unknown.
+    pub async fn set_access_point(&self, frequency_mhz: Option<i32>, bssid: Option<String>) -> Result<()> {
+        Ok(self.0.set_access_point(frequency_mhz, bssid.as_deref()).await?)
+    }
 }
 
 #[derive(uniffi::Object)]

@@ -41,6 +41,7 @@ async def assert_raises(expected: str, call: Awaitable[object]) -> None:
 
 async def write_online(device: pallas.Device) -> None:
     await device.set_charging(True)
+    await device.set_access_point(5180, "a4:2b:b0:01:02:03")
     await device.put("patients", "p-1", PATIENT)
     await device.put("stock", "ors", '{"count":10}')
     definition = pallas.IndexDefinition(collection="patients", field="name", text=pallas.TextMatching.WORDS)

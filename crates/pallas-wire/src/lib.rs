@@ -1,6 +1,7 @@
 //! The types that servers and devices share: ids, messages, the register value, stripes, writes and queries.
 
 pub mod acceptor_message;
+pub mod access_point;
 pub mod airtime;
 pub mod attachment;
 pub mod backlog;

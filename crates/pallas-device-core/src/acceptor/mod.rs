@@ -15,6 +15,7 @@ use std::sync::Arc;
 
 use pallas_codec::signing::SigningKey;
 use pallas_wire::acceptor_message::{AcceptorRequest, AcceptorResponse, KnownEpochs, Refusal};
+use pallas_wire::access_point::AccessPoint;
 use pallas_wire::airtime::LinkAdvice;
 use pallas_wire::client_message::ClientReply;
 use pallas_wire::compatibility::Release;
@@ -94,6 +95,7 @@ pub struct Acceptor {
     certified_server: Option<CertifiedServer>,
     quorum_contact: Option<QuorumContact>,
     link_advice: LinkAdvice,
+    access_point: AccessPoint,
     messages: VecDeque<(ConnectionId, DeviceMessage)>,
     closed_connections: Vec<ConnectionId>,
 }
@@ -136,6 +138,7 @@ impl Acceptor {
             certified_server: None,
             quorum_contact: None,
             link_advice: LinkAdvice::default(),
+            access_point: AccessPoint::default(),
             messages: VecDeque::new(),
             closed_connections: Vec::new(),
         })
@@ -169,6 +172,15 @@ impl Acceptor {
 
     pub fn link_advice(&self) -> LinkAdvice {
         self.link_advice
+    }
+
+    pub(crate) fn set_access_point(&mut self, access_point: AccessPoint) {
+        if std::mem::replace(&mut self.access_point, access_point) != access_point {
+            let is_informed = |session: &Session| session.probed_at.is_some() && session.peer.release >= Release::V0_5;
+            let sessions = self.sessions.iter().filter(|(_, session)| is_informed(session));
+            self.messages
+                .extend(sessions.map(|(&connection, _)| (connection, DeviceMessage::AccessPoint(access_point))));
+        }
     }
 
     pub fn known_epochs(&self) -> KnownEpochs {
@@ -243,7 +255,14 @@ impl Acceptor {
         match message {
             ServerMessage::Probe(probe) => {
                 session.claim.candidate = probe.candidate;
-                if session.probed_at.replace(now).is_none()
+                let is_first_probe = session.probed_at.replace(now).is_none();
+                if is_first_probe
+                    && session.peer.release >= Release::V0_5
+                    && self.access_point != AccessPoint::default()
+                {
+                    self.messages.push_back((connection, DeviceMessage::AccessPoint(self.access_point)));
+                }
+                if is_first_probe
                     && let Some(RetainedValue(value)) = &self.retained_value
                     && session.peer.release.can_decode_values(value.membership.format_level)
                 {

@@ -17,6 +17,7 @@ use std::time::Duration;
 use pallas_codec::entry::RecordKey;
 use pallas_device_core::ClientError;
 use pallas_device_core::storage::StorageError;
+use pallas_wire::access_point::AccessPoint;
 use pallas_wire::ids::Epoch;
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot, watch};
@@ -118,6 +119,14 @@ impl Device {
     /// Searches for the server at once, after the host has joined another network or changed its address.
     pub async fn notify_network_change(&self) -> Result<(), ClientError> {
         self.send_host_event(HostEvent::NetworkChange).await
+    }
+
+    /// Tells the server which Wi-Fi access point the host uses, so that devices in different cells send at once.
+    /// `None`, and the system's placeholders, mean unknown.
+    pub async fn set_access_point(&self, frequency_mhz: Option<i32>, bssid: Option<&str>) -> Result<(), ClientError> {
+        let access_point =
+            AccessPoint::parse(frequency_mhz, bssid).map_err(|error| ClientError::InvalidRequest(error.to_string()))?;
+        self.send_host_event(HostEvent::AccessPoint(access_point)).await
     }
 
     fn get_epoch(&self) -> Epoch {

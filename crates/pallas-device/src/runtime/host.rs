@@ -5,6 +5,7 @@ use std::time::Duration;
 use pallas_codec::entry::WritePosition;
 use pallas_device_core::Input;
 use pallas_device_core::storage::StorageError;
+use pallas_wire::access_point::AccessPoint;
 use pallas_wire::time::Instant;
 use pallas_wire::transport::DiscoveryMode;
 
@@ -19,6 +20,7 @@ pub enum HostEvent {
     Charging(bool),
     Suspended(bool),
     NetworkChange,
+    AccessPoint(AccessPoint),
     StartRound,
     /// A change feed waits for this position.
     WatchSaved(WritePosition),
@@ -56,6 +58,7 @@ impl Driver<'_> {
                 self.network.notify_change();
                 self.enter_state(self.run_state)?;
             }
+            HostEvent::AccessPoint(access_point) => self.access_point = access_point,
             HostEvent::WatchSaved(position) => self.watched_position = self.watched_position.max(position),
             HostEvent::Close => self.commands.close(),
         }

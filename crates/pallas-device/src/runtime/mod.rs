@@ -16,6 +16,7 @@ use pallas_device_core::power::PowerPolicy;
 use pallas_device_core::storage::StorageError;
 use pallas_device_core::{ClientError, Input, Read, ReadOutput};
 use pallas_net::DataDirectory;
+use pallas_wire::access_point::AccessPoint;
 use pallas_wire::identity::{Collections, Peer};
 use pallas_wire::time::Instant;
 use tokio::runtime::Handle;
@@ -126,6 +127,7 @@ struct Driver<'a> {
     status: Status,
     status_sender: &'a watch::Sender<Status>,
     watched_position: WritePosition,
+    access_point: AccessPoint,
     /// This clock counts the time that the system spends in suspend.
     start_time: boot_time::Instant,
     run_state: RunState,
@@ -184,6 +186,7 @@ impl<'a> Driver<'a> {
             power: PowerPolicy::default(),
             power_deadline: None,
             watched_position: WritePosition::default(),
+            access_point: AccessPoint::default(),
             retry_time: None,
             last_failure_time: None,
             _directory: directory,
@@ -244,6 +247,7 @@ impl<'a> Driver<'a> {
         let now = self.get_time();
         let persist_output = |engine: &mut Engine| {
             engine.machine.watch_saved_position(self.watched_position);
+            engine.machine.set_access_point(self.access_point);
             engine.machine.finish_transaction(now, &mut engine.store)?.persist(&mut engine.store)
         };
         let output = self.engine.as_mut().ok().map(persist_output).transpose()?;

@@ -10,6 +10,7 @@ use pallas_device_core::memory_storage::MemoryStorage;
 use pallas_device_core::storage::{StorageError, Transaction};
 use pallas_device_core::{Consistency, Device, Event, Input, Read, ReadId, WriteRequest};
 use pallas_net::{Credential, DeviceNetworkOptions, Discovery, Endpoint, start_device_on_socket};
+use pallas_wire::access_point::AccessPoint;
 use pallas_wire::message::ServerMessage;
 use pallas_wire::query::Query;
 use pallas_wire::write::Change;
@@ -36,6 +37,7 @@ pub struct DeviceNode {
     /// The index of each unfinished request in `writes` and in `reads`.
     pub pending_writes: HashMap<WriteId, usize>,
     pending_reads: HashMap<ReadId, usize>,
+    access_point: AccessPoint,
     storage: MemoryStorage,
     endpoint: Endpoint,
     discovery: Discovery,
@@ -68,6 +70,7 @@ pub fn start_device(network: &SharedNetwork, index: usize, credential: &Credenti
         last_saved_time: None,
         pending_writes: HashMap::new(),
         pending_reads: HashMap::new(),
+        access_point: AccessPoint::default(),
         storage,
         endpoint,
         discovery,
@@ -99,6 +102,13 @@ async fn run_device(node: SharedDevice, mut events: mpsc::Receiver<pallas_net::E
 impl DeviceNode {
     fn get_time(&self) -> pallas_wire::time::Instant {
         pallas_wire::time::Instant(self.start_time.elapsed())
+    }
+
+    pub fn set_access_point(&mut self, access_point: AccessPoint) {
+        if std::mem::replace(&mut self.access_point, access_point) != access_point {
+            self.machine.set_access_point(access_point);
+            self.request_added.notify_one();
+        }
     }
 
     pub fn submit_write(&mut self, change: Change) {

@@ -9,6 +9,7 @@ use pallas_lab::emulator::LinkConfig;
 use pallas_net::Credential;
 use pallas_net::fleet::FleetDirectory;
 use pallas_server_core::ServerState;
+use pallas_wire::access_point::AccessPoint;
 use pallas_wire::identity::{Access, Role};
 use pallas_wire::write::Change;
 use parking_lot::Mutex;
@@ -31,6 +32,7 @@ const DESTROYED_MEMBER_COUNT: usize = 2;
 /// A roaming device leaves after the first time, on average, and returns after the second.
 const MEAN_ONLINE_TIME: Duration = Duration::from_mins(20);
 const MEAN_OFFLINE_TIME: Duration = Duration::from_secs(15);
+const ROAM_POLL_PERIOD: Duration = Duration::from_secs(1);
 
 pub struct Site {
     pub options: Options,
@@ -73,7 +75,18 @@ impl Site {
         });
         tokio::spawn(generate_load(site.clone()));
         (0..site.options.roaming_devices).for_each(|index| _ = tokio::spawn(site.clone().move_device(index)));
+        (0..site.options.devices).for_each(|index| _ = tokio::spawn(site.clone().report_access_points(index)));
         site
+    }
+
+    async fn report_access_points(self: Arc<Self>, index: usize) {
+        sleep(ROAM_POLL_PERIOD.mul_f64(rand::random())).await;
+        loop {
+            let report = self.network.lock().medium.poll_access_point(index, ROAM_POLL_PERIOD);
+            let access_point = AccessPoint::parse(report.frequency_mhz, report.bssid.as_deref()).unwrap();
+            self.devices[index].lock().set_access_point(access_point);
+            sleep(ROAM_POLL_PERIOD).await;
+        }
     }
 
     async fn move_device(self: Arc<Self>, index: usize) {

@@ -30,7 +30,7 @@ use crate::host::{NodeAddresses, NodeId};
 use crate::scenario::{BitRate, LinkConfig};
 use crate::statistics::{Histogram, Percentiles};
 pub use cell::Direction;
-pub use medium::{LinkCounters, Medium, Upload};
+pub use medium::{AccessPointReport, LinkCounters, Medium, Upload};
 use phone_radio::PhoneRadio;
 use relay::Relay;
 use sockets::{SocketRole, SocketTable};
@@ -104,6 +104,10 @@ impl Link {
 
     pub fn set_device_rate(&self, device: usize, rate: BitRate) {
         self.relay.lock().medium.stations[device].rate = rate;
+    }
+
+    pub fn poll_access_point(&self, device: usize, elapsed: Duration) -> AccessPointReport {
+        self.relay.lock().medium.poll_access_point(device, elapsed)
     }
 
     /// Gives `node` a new address, as the other nodes see it. Packets to the old address are lost.

@@ -7,7 +7,7 @@ use serde::Deserialize;
 
 use super::units::{BitRate, Interval};
 
-/// The limit on `cells` and on `hidden_groups`.
+/// The limit on `cells`, `frequencies` and `hidden_groups`.
 const MAX_DIVISION_COUNT: usize = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
@@ -34,8 +34,14 @@ pub struct LinkConfig {
     pub medium: MediumKind,
     /// Whether [`MediumKind::Wifi`] protects large transmissions with RTS/CTS.
     pub rts: bool,
-    /// The number of access points, each with a channel of its own.
+    /// The number of access points.
     pub cells: usize,
+    /// The number of frequencies. Access points on the same one share its airtime.
+    pub frequencies: usize,
+    /// The mean time after which a device moves to another access point.
+    pub roam_interval: Option<Interval>,
+    /// The share of the devices whose host reports its access point.
+    pub reporting_share: f64,
     /// The number of station groups in each cell that sense the access point but not each other.
     pub hidden_groups: usize,
     /// The share of frames that noise corrupts. Unlike `loss`, it is repaired by Wi-Fi's retries.
@@ -61,6 +67,9 @@ impl Default for LinkConfig {
             medium: MediumKind::Wifi,
             rts: false,
             cells: 1,
+            frequencies: MAX_DIVISION_COUNT,
+            roam_interval: None,
+            reporting_share: 1.0,
             hidden_groups: 1,
             frame_error_rate: 0.0,
             rate: BitRate::UNLIMITED,
@@ -84,11 +93,14 @@ impl LinkConfig {
             ("loss", config.loss),
             ("duplicate", config.duplicate),
             ("reorder", config.reorder),
+            ("reporting_share", config.reporting_share),
             ("frame_error_rate", config.frame_error_rate),
         ] {
             ensure!((0.0..=1.0).contains(&value), "{key} = {value} is not between 0 and 1");
         }
-        for (key, count) in [("cells", config.cells), ("hidden_groups", config.hidden_groups)] {
+        for (key, count) in
+            [("cells", config.cells), ("frequencies", config.frequencies), ("hidden_groups", config.hidden_groups)]
+        {
             ensure!(
                 (1..=MAX_DIVISION_COUNT).contains(&count),
                 "{key} = {count} is not between 1 and {MAX_DIVISION_COUNT}"
@@ -99,6 +111,11 @@ impl LinkConfig {
             ensure!(minimum <= maximum, "the first value of round_trip exceeds the second");
         }
         Ok(config)
+    }
+
+    /// Returns the number of frequencies in use.
+    pub fn count_channels(&self) -> usize {
+        self.cells.min(self.frequencies)
     }
 
     /// Returns whether radios contend for the channel. An unlimited rate makes any medium ideal.

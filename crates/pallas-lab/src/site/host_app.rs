@@ -1,4 +1,4 @@
-//! Plays the host app and the operating system of a phone: the charger, the locks, and sleep between scheduled jobs.
+//! Plays the host app and the operating system of a phone: the access point, the charger, the locks, and sleep between scheduled jobs.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -13,6 +13,7 @@ use serde_json::{Value, json};
 
 use super::{Device, Request, Site};
 use crate::host::NodeAction;
+use crate::link::AccessPointReport;
 use crate::polling::require_within;
 use crate::scenario::{DeviceGroup, PowerState};
 
@@ -22,6 +23,7 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 const SLEEP_ONSET_PERIOD: Duration = Duration::from_secs(30);
 const JOB_POLL_PERIOD: Duration = Duration::from_millis(250);
 const LOCK_POLL_PERIOD: Duration = Duration::from_secs(1);
+const ROAM_POLL_PERIOD: Duration = Duration::from_secs(1);
 const WAKE_TIMEOUT: Duration = Duration::from_secs(120);
 
 #[derive(Default, Deserialize)]
@@ -47,12 +49,12 @@ impl Site {
     /// Accompanies each process of `device`.
     pub(super) async fn run_host_app(self: Arc<Self>, device: Arc<Device>) -> Result<()> {
         let group = &self.spec.scenario.devices[device.get_settings().group];
-        let Some(power) = group.power else { return Ok(()) };
         let (app, mut endpoint) = (HostApp { site: &self, device: &device, group }, device.node.endpoint.subscribe());
         loop {
             endpoint.wait_for(Option::is_some).await?;
             tokio::select! {
-                Err(error) = app.run(power) => return Err(error),
+                Err(error) = app.run() => return Err(error),
+                () = app.report_access_points() => {}
                 _ = endpoint.changed() => app.restore_foreground_state(),
             }
         }
@@ -66,7 +68,24 @@ struct HostApp<'a> {
 }
 
 impl HostApp<'_> {
-    async fn run(&self, power: PowerState) -> Result<()> {
+    /// Reports each roam up to one period late. A device of release 0.4 refuses the report.
+    async fn report_access_points(&self) {
+        let mut reported = AccessPointReport::default();
+        loop {
+            let report = self.site.link.poll_access_point(self.device.number, ROAM_POLL_PERIOD);
+            if report != reported {
+                let body = json!({"access_point": report}).to_string();
+                let request = Request::new(Method::POST, "/v1/host", Some(body.into()), REQUEST_TIMEOUT);
+                if self.site.send_request(&self.device.node, &request).await.is_ok() {
+                    reported = report;
+                }
+            }
+            tokio::time::sleep(ROAM_POLL_PERIOD).await;
+        }
+    }
+
+    async fn run(&self) -> Result<()> {
+        let Some(power) = self.group.power else { return Ok(()) };
         if power == PowerState::Charging {
             self.send_update(json!({"charging": true})).await;
             return Ok(());

@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use self::exchange_role::ExchangeRole;
 use self::revocations::{AbridgedReport, AbridgedRequest, ListMessage};
 use crate::acceptor_message::{AcceptorRequest, AcceptorResponse, DeviceReport, Probe, Refusal};
+use crate::access_point::AccessPoint;
 use crate::client_message::{ClientReply, ClientRequest};
 use crate::holder_message::{HolderRequest, HolderResponse};
 use crate::identity::MemberKeyProof;
@@ -72,9 +73,11 @@ pub enum DeviceMessage {
     MemberReport(DeviceReport, Box<MemberKeyProof>),
     /// The value of `AcceptorRequest::AcceptAndRetain`. It precedes the first report of a connection.
     RetainedValue(Arc<RegisterValue>),
-    /// From release 0.5, as is the next.
+    /// From release 0.5, as are the following.
     AbridgedReport(AbridgedReport),
     RevocationList(ListMessage),
+    /// It precedes the first report of a connection, and follows each change.
+    AccessPoint(AccessPoint),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -150,6 +153,7 @@ impl DeviceMessage {
             | Self::AbridgedReport(_)
             | Self::RevocationList(_)
             | Self::RetainedValue(_)
+            | Self::AccessPoint(_)
             | Self::Refusal(_) => Priority::Control,
             Self::Prefetched(response) => response.as_ref().map_or(Priority::Bulk, HolderResponse::priority),
             Self::Fenced { body: DeviceBody::Acceptor(response), .. } => response.priority(),

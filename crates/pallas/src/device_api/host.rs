@@ -17,8 +17,16 @@ struct HostUpdate {
     charging: Option<bool>,
     suspended: Option<bool>,
     network_changed: bool,
+    access_point: Option<AccessPointUpdate>,
     /// Runs a round of scheduled work, and waits at most this long for its end.
     run_ms: Option<u32>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct AccessPointUpdate {
+    frequency_mhz: Option<i32>,
+    bssid: Option<String>,
 }
 
 pub async fn get_status(State(device): State<Device>, _: Query<NoParameters>) -> Json<Status> {
@@ -27,6 +35,9 @@ pub async fn get_status(State(device): State<Device>, _: Query<NoParameters>) ->
 
 pub async fn update_host(State(device): State<Device>, _: Query<NoParameters>, body: Body) -> ApiResult<Json<Status>> {
     let update: HostUpdate = read_settings(body).await?;
+    if let Some(AccessPointUpdate { frequency_mhz, bssid }) = update.access_point {
+        device.set_access_point(frequency_mhz, bssid.as_deref()).await?;
+    }
     if let Some(is_charging) = update.charging {
         device.set_charging(is_charging).await?;
     }

@@ -145,6 +145,9 @@ fn ids_and_values_come_back_as_written_after_a_suspension() {
         assert_eq!(request.body(format!("\u{feff}{VALUE}\r\n")).send().unwrap().status(), 202);
     }
     assert_eq!(devices[0].get_status()["pending_writes"], 1);
+    let report_bssid =
+        |bssid| devices[0].send_request("POST", "/v1/host", &json!({"access_point": {"bssid": bssid}})).0;
+    assert_eq!(["A4-2B-B0-01-02-03", "tent"].map(report_bssid), [200, 400]);
     devices[0].send_request("POST", "/v1/host", &json!({"suspended": false, "network_changed": true}));
     let largest_value = json!({"a": "x".repeat((16 << 20) - 8)});
     devices[0].save_write("PUT", "scans/large", &largest_value);

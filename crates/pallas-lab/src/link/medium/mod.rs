@@ -1,5 +1,6 @@
 //! The model of a site's medium. It decides when a packet arrives, if at all, and does no I/O.
 
+mod roaming;
 #[cfg(test)]
 mod tests;
 
@@ -10,6 +11,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use serde::Serialize;
 
+pub use self::roaming::AccessPointReport;
 use super::cell::{Cell, CellOptions, Direction, Frame};
 use crate::scenario::{BitRate, LinkConfig, LossScope};
 
@@ -76,6 +78,8 @@ pub struct Station {
     pub rate: BitRate,
     pub upload: Upload,
     round_trip_quantile: f64,
+    /// How many access points the device has moved on from its first.
+    roam_offset: usize,
     is_in_loss_burst: bool,
 }
 
@@ -138,6 +142,7 @@ impl<P: Clone> Medium<P> {
             rate: BitRate::UNLIMITED,
             upload: Upload::default(),
             round_trip_quantile: self.rng.random(),
+            roam_offset: 0,
             is_in_loss_burst: false,
         });
     }
@@ -148,7 +153,7 @@ impl<P: Clone> Medium<P> {
 
     /// Devices are assigned round-robin to the cells, and within each cell to its hidden groups.
     fn get_cell_index(&self, device: usize) -> usize {
-        device % self.config.cells
+        self.get_access_point_index(device) % self.config.count_channels()
     }
 
     /// Queues a packet to or from `device`, unless it exceeds the MTU or its queue is full.
@@ -200,7 +205,7 @@ impl<P: Clone> Medium<P> {
         let cell = &mut self.channels[cell_index].cell;
         cell.run_until(now);
         let channel_use = std::mem::take(&mut cell.channel_use);
-        self.counters.airtime_s += channel_use.airtime.as_secs_f64() / self.config.cells as f64;
+        self.counters.airtime_s += channel_use.airtime.as_secs_f64() / self.config.count_channels() as f64;
         self.counters.channel_accesses += channel_use.access_count;
         self.counters.collisions += channel_use.collision_count;
         self.counters.overflow_packets += cell.dropped_frames.drain(..).count() as u64;
@@ -234,7 +239,7 @@ impl<P: Clone> Medium<P> {
     pub fn transmit_broadcast(&mut self, now: Duration, payload_bytes: usize) -> Vec<(usize, Duration)> {
         let (bytes, rate) = (payload_bytes + HEADER_BYTES, self.config.rate.0);
         self.enqueue_delayed_frames(now);
-        let departures: Vec<_> = (0..self.config.cells)
+        let departures: Vec<_> = (0..self.config.count_channels())
             .map(|cell_index| {
                 if !self.config.has_contention() {
                     return self.reserve_fifo_airtime(now, cell_index, bytes, rate);
@@ -285,7 +290,7 @@ impl<P: Clone> Medium<P> {
         }
         self.counters.channel_accesses += 1;
         let airtime = compute_airtime(bytes, bits_per_second) + self.config.packet_overhead.0;
-        self.counters.airtime_s += airtime.as_secs_f64() / self.config.cells as f64;
+        self.counters.airtime_s += airtime.as_secs_f64() / self.config.count_channels() as f64;
         *busy_until = now.max(*busy_until) + airtime;
         Some(*busy_until)
     }
