@@ -8,9 +8,11 @@ pub mod erasure;
 #[cfg(test)]
 mod fuzzing;
 pub mod hash;
+mod key_wrapping;
 pub mod keyring;
 pub mod mutation;
 #[cfg(test)]
 mod property_testing;
+pub mod rekey;
 pub mod signing;
 pub mod versioned;

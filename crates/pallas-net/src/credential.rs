@@ -5,13 +5,13 @@ use std::path::Path;
 use pallas_codec::cipher::DataKey;
 use pallas_codec::keyring::Keyring;
 use pallas_codec::signing::{PublicKey, SigningKey};
-use pallas_codec::versioned::{DecodeError, Format};
+use pallas_codec::versioned::{DecodeError, Format, Migration, migrate};
 use pallas_wire::erasure::{ErasureOrder, ErasureTarget};
 use pallas_wire::identity::{Access, Certificate, CertificateError, Peer, Revocation, Role, Site, Subject};
 use serde::{Deserialize, Serialize};
 
 use crate::document::{Document, DocumentError};
-use crate::files::FileError;
+use crate::files::{FileError, replace_file};
 
 /// Every handshake carries the name, up to twice.
 const MAX_NAME_BYTES: usize = 128;
@@ -70,10 +70,26 @@ impl Document for CredentialFile {
     const FORMAT: Format = Format::new("credential", 1);
 }
 
+/// A credential that was issued after a rekey, with the keys of the orders so far, which cannot list it.
+#[derive(Serialize, Deserialize)]
+struct RekeyedCredentialFile(CredentialFile, Vec<DataKey>);
+
+impl Document for RekeyedCredentialFile {
+    const FORMAT: Format = Format::new(CredentialFile::FORMAT.name, 2);
+    const MIGRATIONS: &'static [Migration<Self>] = &[migrate::<CredentialFile, _>];
+}
+
+impl From<CredentialFile> for RekeyedCredentialFile {
+    fn from(file: CredentialFile) -> Self {
+        Self(file, Vec::new())
+    }
+}
+
 /// A credential whose certificate chain has been verified.
 #[derive(Clone, Debug)]
 pub struct Credential {
     file: CredentialFile,
+    later_keys: Vec<DataKey>,
     peer: Peer,
     signing_key: SigningKey,
 }
@@ -98,7 +114,7 @@ impl Issuer<'_> {
             self.signing_key,
         ));
         let (site, genesis_permission) = (self.site.clone(), GenesisPermission::Absent);
-        Credential::from_file(CredentialFile { site, chain, signing_seed, data_key: None, genesis_permission })
+        Credential::from_file(CredentialFile { site, chain, signing_seed, data_key: None, genesis_permission }.into())
     }
 }
 
@@ -117,26 +133,33 @@ impl Credential {
         Ok(credential)
     }
 
+    /// Reads the credential at `path`, which must be that of a server or a replica.
+    pub fn load_with_data_key(path: &Path) -> Result<Self, CredentialError> {
+        let credential = Self::load_any_role(path)?;
+        credential.data_key()?;
+        Ok(credential)
+    }
+
     pub fn load_any_role(path: &Path) -> Result<Self, CredentialError> {
-        Self::from_file(CredentialFile::read_from(path)?)
+        Self::from_file(RekeyedCredentialFile::read_from(path)?)
     }
 
     /// Parses the contents of a credential file or of an invitation's QR code.
     pub fn from_text(text: &str) -> Result<Self, CredentialError> {
-        Self::from_file(CredentialFile::from_text(text)?)
+        Self::from_file(RekeyedCredentialFile::from_text(text)?)
     }
 
-    fn from_file(file: CredentialFile) -> Result<Self, CredentialError> {
+    fn from_file(RekeyedCredentialFile(file, later_keys): RekeyedCredentialFile) -> Result<Self, CredentialError> {
         let peer = file.site.verify_chain(&file.chain)?;
         let signing_key = SigningKey::from_seed(&file.signing_seed.0);
         if signing_key.public_key() != peer.key {
             return Err(CredentialFile::FORMAT.report_corruption("the key does not match the certificate").into());
         }
-        Ok(Self { file, peer, signing_key })
+        Ok(Self { file, later_keys, peer, signing_key })
     }
 
-    pub(crate) fn add_server_secrets(&mut self, data_key: DataKey, is_first_server: bool) {
-        self.file.data_key = Some(data_key);
+    pub(crate) fn add_secrets(&mut self, keyring: &Keyring, is_first_server: bool) {
+        (self.file.data_key, self.later_keys) = (Some(keyring.get_initial_key().clone()), keyring.list_later_keys());
         if is_first_server {
             self.file.genesis_permission = GenesisPermission::Unused;
         }
@@ -144,12 +167,15 @@ impl Credential {
 
     /// Returns the text form, which contains the secret keys.
     pub fn to_text(&self) -> String {
-        self.file.to_text()
+        if self.later_keys.is_empty() {
+            return self.file.to_text();
+        }
+        RekeyedCredentialFile(self.file.clone(), self.later_keys.clone()).to_text()
     }
 
     /// Atomically writes an owner-only file at `path`.
     pub fn save(&self, path: &Path) -> Result<(), FileError> {
-        self.file.write_to(path)
+        replace_file(path, (self.to_text() + "\n").as_bytes())
     }
 
     pub fn site(&self) -> &Site {
@@ -177,14 +203,15 @@ impl Credential {
         &self.signing_key
     }
 
-    /// The site's data key, which only server credentials carry.
+    /// The site's initial data key, which only the credentials of servers and replicas carry.
     pub fn data_key(&self) -> Result<&DataKey, CredentialError> {
         self.file.data_key.as_ref().ok_or_else(|| self.report_wrong_role(Role::Server))
     }
 
-    /// Returns a keyring with the key of [`Self::data_key`].
+    /// Returns a new keyring, which gains the keys of the rekey orders that it opens.
     pub fn create_keyring(&self) -> Result<Keyring, CredentialError> {
-        self.data_key().cloned().map(Keyring::new)
+        let holder = self.site().create_key_holder(&self.signing_key);
+        Ok(Keyring::for_holder(self.data_key()?.clone(), holder, &self.later_keys))
     }
 
     /// Returns a secret that only the holder of this credential can compute. Re-enrolment changes it.

@@ -4,6 +4,8 @@ use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use pallas_codec::cipher::DataKey;
+use pallas_codec::keyring::Keyring;
+use pallas_codec::rekey::{RekeyError, RekeyOrder};
 use pallas_codec::signing::{PublicKey, SigningKey};
 use pallas_codec::versioned::Format;
 use pallas_wire::erasure::{ErasureOrder, ErasureTarget};
@@ -25,6 +27,8 @@ const SITE_KEY_FILE: &str = "site-key";
 const FIRST_SERVER_FILE: &str = "first-server";
 const ISSUED_DIRECTORY: &str = "issued";
 const ORDERS_DIRECTORY: &str = "recovery-orders";
+const REKEY_DIRECTORY: &str = "rekey-orders";
+const REKEY_EXTENSION: &str = ".order";
 
 #[derive(Debug, thiserror::Error)]
 pub enum FleetError {
@@ -36,6 +40,8 @@ pub enum FleetError {
     Document(#[from] DocumentError),
     #[error(transparent)]
     Credential(#[from] CredentialError),
+    #[error(transparent)]
+    Rekey(#[from] RekeyError),
     #[error("{} already holds a fleet key; add a site to it with `pallas site create`", .0.display())]
     FleetExists(PathBuf),
     #[error("{} holds no fleet key; check --fleet-dir, or create a fleet with `pallas fleet init`", .0.display())]
@@ -71,6 +77,10 @@ impl Document for SiteKeyFile {
 
 impl Document for Revocation {
     const FORMAT: Format = Format::new("revocation", 1);
+}
+
+impl Document for RekeyOrder {
+    const FORMAT: Format = Format::new("rekey order", 1);
 }
 
 #[derive(Serialize, Deserialize)]
@@ -146,15 +156,17 @@ impl FleetDirectory {
         name: &str,
         access: Access,
     ) -> Result<Credential, FleetError> {
-        let SiteKeyFile { site, data_key } = self.read_site_key(site_name)?;
+        let site = self.get_site(site_name)?;
+        let keyring = role.has_data_key().then(|| self.open_keyring(&site)).transpose()?;
         let directory = self.get_site_directory(site_name)?;
         let issuer = Issuer { site: &site, chain: &[], signing_key: &self.signing_key };
         let mut credential = issuer.issue_credential(role, name, access)?;
         let subject = &credential.chain()[0].subject;
         self.open_issued(site_name)?.insert_subject(subject)?;
-        if role == Role::Server {
-            let is_first_server = is_created(subject.write_new(&directory.join(FIRST_SERVER_FILE)))?;
-            credential.add_server_secrets(data_key, is_first_server);
+        if let Some(keyring) = keyring {
+            let is_first_server =
+                role == Role::Server && is_created(subject.write_new(&directory.join(FIRST_SERVER_FILE)))?;
+            credential.add_secrets(&keyring, is_first_server);
         }
         Ok(credential)
     }
@@ -224,6 +236,37 @@ impl FleetDirectory {
         let request = request.select_unused_generation(&signed_generations).ok_or(FleetError::GenerationsExhausted)?;
         let order = request.sign(&self.signing_key);
         order.write_new(&directory.join(order.request.generation.to_string()))?;
+        Ok(order)
+    }
+
+    /// Returns the keys of `site`, with the rekey orders that this directory has.
+    pub fn open_keyring(&self, site: &Site) -> Result<Keyring, FleetError> {
+        let holder = site.create_key_holder(&self.signing_key);
+        let keyring = Keyring::for_holder(self.read_site_key(&site.name)?.data_key, holder, &[]);
+        let directory = self.get_site_directory(&site.name)?.join(REKEY_DIRECTORY);
+        let is_order_name = |name: &str| name.ends_with(REKEY_EXTENSION) && !name.starts_with('.');
+        for path in files::list_expected_files(&directory, is_order_name)? {
+            let order = RekeyOrder::read_from(&path)?;
+            keyring.check_order(&order)?;
+            keyring.open_orders(&[order].into_iter().collect());
+        }
+        Ok(keyring)
+    }
+
+    /// Signs and records a new data key for the unrevoked servers and replicas of `site`, except `excluded_key`.
+    pub fn sign_rekey_order(&self, site: &Site, excluded_key: Option<PublicKey>) -> Result<RekeyOrder, FleetError> {
+        let subjects = self.open_issued(&site.name)?.list_subjects()?.into_iter().filter(|subject| {
+            subject.role.has_data_key() && !self.is_revoked(subject.key) && Some(subject.key) != excluded_key
+        });
+        let order = RekeyOrder::sign(
+            &site.create_key_holder(&self.signing_key),
+            subjects.map(|subject| (subject.key, subject.name)),
+            &self.open_keyring(site)?.list_later_keys(),
+            &mut rand::rng(),
+        )?;
+        let directory = self.get_site_directory(&site.name)?.join(REKEY_DIRECTORY);
+        files::create_private_directory(&directory)?;
+        order.write_new(&directory.join(format!("{}{REKEY_EXTENSION}", order.key_id())))?;
         Ok(order)
     }
 

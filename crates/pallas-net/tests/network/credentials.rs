@@ -59,6 +59,7 @@ fn a_file_that_a_file_manager_adds_blocks_no_revocation_and_no_recovery_order() 
 fn only_the_first_server_credential_starts_a_site_and_only_once() {
     let fleet = TestFleet::new();
     let path = fleet.directory.path().join("primary");
+    assert!(fleet.issue_credential("north", Role::Replica).require_unused_first_server().is_err());
     fleet.issue_credential("north", Role::Server).save(&path).unwrap();
     let mark_used = || Credential::load(&path, Role::Server).unwrap().mark_used(&path);
     mark_used().unwrap();
@@ -69,12 +70,29 @@ fn only_the_first_server_credential_starts_a_site_and_only_once() {
 }
 
 #[test]
-fn only_servers_of_one_site_share_its_data_key() {
+fn only_servers_and_replicas_of_one_site_share_its_data_key() {
     let fleet = TestFleet::new();
     let get_key = |site_name, role| fleet.issue_credential(site_name, role).data_key().ok().cloned();
     assert_eq!(get_key("north", Role::Server), get_key("north", Role::Server));
+    assert_eq!(get_key("north", Role::Server), get_key("north", Role::Replica));
     assert_ne!(get_key("north", Role::Server), get_key("south", Role::Server));
     assert_eq!([Role::Device, Role::Administrator].map(|role| get_key("north", role)), [None, None]);
+}
+
+#[test]
+fn a_rekey_reaches_every_unrevoked_server_and_replica_and_those_issued_later() {
+    let test_fleet = TestFleet::new();
+    let issue_credential = |role| Credential::from_text(&test_fleet.issue_credential("north", role).to_text()).unwrap();
+    let (fleet, site) = (&test_fleet.fleet, test_fleet.fleet.get_site("north").unwrap());
+    let [revoked, stolen, spare, replica] =
+        [Role::Server, Role::Server, Role::Server, Role::Replica].map(issue_credential);
+    fleet.record_revocation(&fleet.sign_revocation(&site, revoked.peer().key).unwrap()).unwrap();
+    fleet.sign_rekey_order(&site, None).unwrap();
+    let order = fleet.sign_rekey_order(&site, Some(stolen.peer().key)).unwrap();
+
+    let credentials = [revoked, stolen, spare, replica, issue_credential(Role::Server)];
+    let actual = credentials.map(|credential| credential.create_keyring().unwrap().check_order(&order).is_ok());
+    assert_eq!((actual, order.get_number()), ([false, false, true, true, true], 2));
 }
 
 #[test]

@@ -24,7 +24,7 @@ use std::path::{Path, PathBuf};
 
 use itertools::Itertools;
 use pallas_codec::hash::Hash;
-use pallas_codec::keyring::Keyring;
+use pallas_codec::keyring::{KeyId, Keyring};
 use pallas_net::files::FileError;
 use pallas_server_core::local_copy::list_retained_stripes;
 use pallas_status::finding::format_bytes;
@@ -54,8 +54,13 @@ pub enum CopyError {
     Store(#[from] StoreError),
     #[error("{} holds no history; expected a backup or the data directory of a server", .0.display())]
     NoHistory(PathBuf),
-    #[error("the credential cannot decrypt {}; use a server credential of the same site", .0.display())]
+    #[error("the credential cannot decrypt {}; use a server or replica credential of the same site", .0.display())]
     WrongKey(PathBuf),
+    #[error(
+        "{} is encrypted under key {}, and the rekey order of that key does not list the credential; use one that it \
+         lists, or one that was issued later", directory.display(), key_id
+    )]
+    MissingKey { directory: PathBuf, key_id: KeyId },
     #[error("the server lacks stripes of the history; repeat the command when its rebuild has finished")]
     Incomplete,
     #[error("{} is a data directory; choose another directory for the backup", .0.display())]
@@ -175,8 +180,13 @@ impl CopySnapshot {
 
     /// Moves `rows` into the newest complete value, so that the value files and stripes are a whole copy.
     fn attach_batches(&mut self, rows: BTreeSet<LogRow>, keyring: Option<&Keyring>) {
+        // The rows may have the key of a later value.
+        let orders = self.values.iter().flat_map(|file| file.rekey_orders.iter().cloned()).collect();
         match self.values.iter_mut().rfind(|file| file.summary.is_complete) {
-            Some(newest) => self.is_batch_log_damaged |= newest.attach_batches(&rows, keyring, self.mark),
+            Some(newest) => {
+                newest.rekey_orders = orders;
+                self.is_batch_log_damaged |= newest.attach_batches(&rows, keyring, self.mark);
+            }
             None => self.batches = rows.into_iter().map(|row| row.batch).collect(),
         }
     }

@@ -32,6 +32,10 @@ impl CopyReader {
         keyring: &Keyring,
         scratch_parent: &Path,
     ) -> Result<Self, CopyError> {
+        snapshot.values.iter().for_each(|file| keyring.open_orders(&file.rekey_orders));
+        if let Some(key_id) = keyring.find_missing_key() {
+            return Err(CopyError::MissingKey { directory: directory.into(), key_id });
+        }
         let stripes = StripeFiles::open_seed(directory);
         let (manifest, base) = select_base(snapshot, &stripes, keyring).ok_or_else(|| {
             let is_foreign = snapshot.values.last().is_some_and(|file| file.decrypt(keyring).is_none());

@@ -8,8 +8,9 @@ use bytes::Bytes;
 use itertools::Itertools;
 use pallas_codec::entry::WritePosition;
 use pallas_codec::hash::Hash;
-use pallas_codec::keyring::Keyring;
-use pallas_codec::versioned::{Corruption, DecodeError, Format, migrate};
+use pallas_codec::keyring::{KeyId, Keyring};
+use pallas_codec::rekey::RekeyOrders;
+use pallas_codec::versioned::{Corruption, DecodeError, Format};
 use pallas_server_core::LocalTail;
 use pallas_server_core::local_copy::{LocalValue, ValueSummary};
 use pallas_wire::compatibility::FormatLevel;
@@ -23,7 +24,7 @@ use super::checked_file::{ReadError, append_checksum, decode_checked_file_with};
 use super::high_water_mark::HighWaterMark;
 
 const FORMAT: Format = Format::new("a value file", 1);
-/// Has the same fields. Its version makes release 0.4 refuse a value of format level 5, and not take it for damage.
+/// Appends the rekey orders. Its version makes release 0.4 refuse a value of format level 5, and not take it for damage.
 const LEVEL_5_FORMAT: Format = Format::new(FORMAT.name, 2);
 const ENCRYPTION_DOMAIN: &str = "pallas value file";
 
@@ -33,22 +34,36 @@ pub(super) struct ValueFile {
     encrypted_value: Bytes,
     /// Empty while the batch log holds the value's unsealed batches.
     pub batches: BTreeSet<StoredBatch>,
+    /// Not encrypted. They yield the keys of the value, of its stripes and of the batches (rule K2).
+    pub rekey_orders: RekeyOrders,
     /// On disk, this is the file's format version.
     is_level_5: bool,
 }
 
 impl ValueFile {
     pub fn encrypt(keyring: &Keyring, local: &LocalValue) -> Self {
-        let encrypted_value = keyring.encrypt(ENCRYPTION_DOMAIN, &FORMAT.encode(&local.value)).into();
         let is_level_5 = local.value.membership.format_level >= FormatLevel::V0_5;
-        Self { summary: local.summary.clone(), encrypted_value, batches: BTreeSet::new(), is_level_5 }
+        // The orders are read last, so that they cover the key even if another thread opens one in between.
+        let (key_id, rekey_orders) = if is_level_5 {
+            (keyring.get_newest_id(), keyring.get_orders())
+        } else {
+            (KeyId::INITIAL, Default::default())
+        };
+        let encrypted_value = keyring.encrypt_with(key_id, ENCRYPTION_DOMAIN, &FORMAT.encode(&local.value)).into();
+        Self { summary: local.summary.clone(), encrypted_value, batches: BTreeSet::new(), rekey_orders, is_level_5 }
     }
 
     /// Returns a file without a value, which nothing supersedes. It retains data whose value is unknown.
     pub fn create_quarantine(stripes: BTreeSet<Hash>, batches: BTreeSet<StoredBatch>) -> Self {
         let mut summary = ValueSummary::default();
         summary.stripes.optional = stripes;
-        Self { summary, encrypted_value: Bytes::new(), batches, is_level_5: false }
+        Self {
+            summary,
+            encrypted_value: Bytes::new(),
+            batches,
+            rekey_orders: RekeyOrders::default(),
+            is_level_5: false,
+        }
     }
 
     pub fn is_quarantine(&self) -> bool {
@@ -59,7 +74,9 @@ impl ValueFile {
         !self.is_quarantine() && self.summary.genesis != genesis
     }
 
+    /// Adds the keys of the file's orders to `keyring`.
     pub fn decrypt(&self, keyring: &Keyring) -> Option<LocalValue> {
+        keyring.open_orders(&self.rekey_orders);
         let encoded = keyring.decrypt(ENCRYPTION_DOMAIN, &self.encrypted_value).ok()?;
         Some(LocalValue { summary: self.summary.clone(), value: FORMAT.decode(&encoded).ok()? })
     }
@@ -72,6 +89,7 @@ impl ValueFile {
         keyring: Option<&Keyring>,
         mark: Option<HighWaterMark>,
     ) -> bool {
+        keyring.inspect(|keyring| keyring.open_orders(&self.rekey_orders));
         let (mut intact, damaged): (Vec<_>, Vec<_>) = rows.iter().partition(|row| row.is_intact(keyring));
         let had_batches = !self.batches.is_empty();
         self.batches.extend(intact.iter().map(|row| row.batch.clone()));
@@ -130,15 +148,22 @@ impl ValueFile {
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        let format = if self.is_level_5 { LEVEL_5_FORMAT } else { FORMAT };
-        append_checksum(format.encode(&(&self.summary, &self.encrypted_value, &self.batches)))
+        let fields = (&self.summary, &self.encrypted_value, &self.batches);
+        append_checksum(match self.is_level_5 || !self.rekey_orders.is_empty() {
+            true => LEVEL_5_FORMAT.encode(&(fields, &self.rekey_orders)),
+            false => FORMAT.encode(&fields),
+        })
     }
 
     fn decode(encoded: &[u8]) -> Result<Self, DecodeError> {
         type Fields = (ValueSummary, Bytes, BTreeSet<StoredBatch>);
-        let (summary, encrypted_value, batches) =
-            LEVEL_5_FORMAT.decode_migrating(encoded, &[migrate::<Fields, Fields>])?;
-        Ok(Self { summary, encrypted_value, batches, is_level_5: encoded[0] == LEVEL_5_FORMAT.version })
+        let ((summary, encrypted_value, batches), rekey_orders) = LEVEL_5_FORMAT.decode_migrating(
+            encoded,
+            &[|body| {
+                postcard::take_from_bytes::<Fields>(body).map(|(fields, rest)| ((fields, RekeyOrders::default()), rest))
+            }],
+        )?;
+        Ok(Self { summary, encrypted_value, batches, rekey_orders, is_level_5: encoded[0] == LEVEL_5_FORMAT.version })
     }
 
     pub fn read(path: &Path) -> Result<Self, ReadError> {

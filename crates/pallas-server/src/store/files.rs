@@ -13,7 +13,6 @@ use parking_lot::Mutex;
 
 use super::error::StoreError;
 use super::file_name::{FileKind, FileName};
-use super::page::PageCodec;
 use super::page_file::{PageCaches, PageFile};
 use crate::disk_watchdog::{watch_durable_write, watch_operation};
 
@@ -42,8 +41,7 @@ impl FileSet {
         let path = self.get_path(name);
         let mut handles = self.handles.lock();
         handles.get(&path).and_then(Weak::upgrade).unwrap_or_else(|| {
-            let codec = PageCodec::new(&self.keyring, name);
-            let handle = Arc::new(PageFile::new(name, path.clone(), codec, self.caches.clone()));
+            let handle = Arc::new(PageFile::new(name, path.clone(), self.keyring.clone(), self.caches.clone()));
             handles.insert(path, Arc::downgrade(&handle));
             handle
         })

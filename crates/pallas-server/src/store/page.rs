@@ -1,7 +1,7 @@
 //! The page, the unit in which local files are compressed, encrypted and read. See docs/formats/server-store.md.
 
 use pallas_codec::compression::{compress, decompress};
-use pallas_codec::keyring::Keyring;
+use pallas_codec::keyring::{KeyId, Keyring};
 use ring::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -18,16 +18,18 @@ pub(super) struct PageLocation {
 
 /// Encodes the pages of one file. A page authenticates only in its own file and at its own offset.
 pub(super) struct PageCodec {
+    pub key_id: KeyId,
     key: LessSafeKey,
     /// Temporary files are read in sequence, and may hold a whole import. zstd makes them half as large as LZ4 does.
     uses_zstd: bool,
 }
 
 impl PageCodec {
-    pub fn new(keyring: &Keyring, name: FileName) -> Self {
-        let file_key = keyring.get_current_key().derive_subkey(&format!("pallas page file {name}"));
+    /// Returns `None` if `keyring` lacks the key `key_id`.
+    pub fn new(keyring: &Keyring, key_id: KeyId, name: FileName) -> Option<Self> {
+        let file_key = keyring.find_key(key_id)?.derive_subkey(&format!("pallas page file {name}"));
         let key = LessSafeKey::new(UnboundKey::new(&AES_256_GCM, &file_key.0).expect("AES-256 takes a 32-byte key"));
-        Self { key, uses_zstd: name.kind == FileKind::Staged }
+        Some(Self { key_id, key, uses_zstd: name.kind == FileKind::Staged })
     }
 
     /// Appends the page of the serialized value `raw` to `file`.

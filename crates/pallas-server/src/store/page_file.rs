@@ -4,8 +4,9 @@ use std::any::Any;
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
+use pallas_codec::keyring::{KeyId, Keyring};
 use pallas_codec::versioned::Format;
 use pallas_wire::transport::MAX_MESSAGE_BYTES;
 use rustix::io::Errno;
@@ -18,8 +19,9 @@ use super::page::{PageCodec, PageLocation};
 
 pub(super) const FORMAT: Format = Format::new("page file", 3);
 
-/// Holds the version byte and the root's location, padded with zeros.
+/// Holds the version byte and the root's location, padded with zeros, and then the id of the file's key.
 pub(super) const HEADER_SIZE: usize = 24;
+pub(super) const KEY_ID_OFFSET: usize = HEADER_SIZE - size_of::<KeyId>();
 
 /// A root holds two keys. Those of refused writes are bounded only by the size of a message.
 const MAX_ROOT_SIZE: u32 = 2 * MAX_MESSAGE_BYTES as u32;
@@ -62,13 +64,24 @@ impl PageCaches {
 pub(super) struct PageFile {
     pub name: FileName,
     path: PathBuf,
-    pub codec: PageCodec,
+    keyring: Keyring,
+    codec: OnceLock<PageCodec>,
     caches: Arc<PageCaches>,
 }
 
 impl PageFile {
-    pub fn new(name: FileName, path: PathBuf, codec: PageCodec, caches: Arc<PageCaches>) -> Self {
-        Self { name, path, codec, caches }
+    pub fn new(name: FileName, path: PathBuf, keyring: Keyring, caches: Arc<PageCaches>) -> Self {
+        Self { name, path, keyring, codec: OnceLock::new(), caches }
+    }
+
+    /// An existing file keeps its key, so a rekey invalidates none. A new one gets the newest key.
+    pub fn get_codec(&self) -> &PageCodec {
+        self.codec.get_or_init(|| {
+            let stored_id = self.read_bytes(KEY_ID_OFFSET as u64, size_of::<KeyId>()).ok();
+            let stored_id = stored_id.and_then(|bytes| bytes.try_into().ok()).map(KeyId);
+            let mut key_ids = stored_id.into_iter().chain([self.keyring.get_newest_id()]);
+            key_ids.find_map(|id| PageCodec::new(&self.keyring, id, self.name)).expect("the newest key is known")
+        })
     }
 
     /// Reads the root page. A file of another format version counts as damaged, because it is only a cache.
@@ -82,7 +95,7 @@ impl PageFile {
 
     pub fn read_page<T: DeserializeOwned>(&self, location: PageLocation) -> Result<T> {
         let mut stored = self.read_bytes(location.offset, location.stored_size as usize)?;
-        self.codec.decode_page(location, &mut stored).ok_or_else(|| self.report_damage())
+        self.get_codec().decode_page(location, &mut stored).ok_or_else(|| self.report_damage())
     }
 
     /// Reads a file that consists of one value, of any size.

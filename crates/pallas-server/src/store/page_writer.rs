@@ -9,7 +9,7 @@ use super::error::Result;
 use super::file_name::FileName;
 use super::files::FileSet;
 use super::page::PageLocation;
-use super::page_file::{FORMAT, HEADER_SIZE, PageFile};
+use super::page_file::{FORMAT, HEADER_SIZE, KEY_ID_OFFSET, PageFile};
 
 thread_local! {
     /// The buffer of the thread's last file. A new one would cost a page fault for each 4 KiB.
@@ -41,12 +41,14 @@ impl<'a> PageFileWriter<'a> {
         self.raw_page.clear();
         postcard::to_io(prefix, &mut self.raw_page).expect("postcard supports every page type");
         self.raw_page.extend_from_slice(suffix);
-        self.file.codec.append_page(&self.raw_page, &mut self.content)
+        self.file.get_codec().append_page(&self.raw_page, &mut self.content)
     }
 
     pub fn finish<T: Serialize>(mut self, root: &T) -> Result<Arc<PageFile>> {
         let header = FORMAT.encode(&self.append_page(root));
-        self.content[..header.len()].copy_from_slice(&header);
+        let (start, key_id) = self.content[..HEADER_SIZE].split_at_mut(KEY_ID_OFFSET);
+        start[..header.len()].copy_from_slice(&header);
+        key_id.copy_from_slice(&self.file.get_codec().key_id.0);
         self.files.write_file(self.file.name, &self.content)?;
         CONTENT_BUFFER.set(self.content);
         Ok(self.file)

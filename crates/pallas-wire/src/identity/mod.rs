@@ -13,7 +13,8 @@ pub use access::{Access, Collections};
 pub use certificate::{Certificate, CertificateError, Subject};
 pub use member_key::MemberKeyProof;
 use pallas_codec::define_byte_id;
-use pallas_codec::signing::PublicKey;
+use pallas_codec::rekey::KeyHolder;
+use pallas_codec::signing::{PublicKey, SigningKey};
 pub use revocation::{Revocation, RevocationList};
 use serde::{Deserialize, Serialize};
 
@@ -33,6 +34,12 @@ pub struct Site {
     pub name: String,
 }
 
+impl Site {
+    pub fn create_key_holder(&self, signing_key: &SigningKey) -> KeyHolder {
+        KeyHolder { fleet_key: self.fleet_key, site_id: self.id.0, signing_key: signing_key.clone() }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Role {
@@ -42,6 +49,14 @@ pub enum Role {
     Administrator,
     /// Signs the key that one device generates when it joins.
     Invitation,
+    /// Decrypts the site's backups. No node accepts its connections or signatures.
+    Replica,
+}
+
+impl Role {
+    pub fn has_data_key(self) -> bool {
+        matches!(self, Self::Server | Self::Replica)
+    }
 }
 
 impl std::fmt::Display for Role {
@@ -51,6 +66,7 @@ impl std::fmt::Display for Role {
             Self::Device => "device",
             Self::Administrator => "administrator",
             Self::Invitation => "invitation",
+            Self::Replica => "replica",
         })
     }
 }

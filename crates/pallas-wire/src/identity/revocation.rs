@@ -1,15 +1,19 @@
-//! Signed revocations (rule I4).
+//! Signed revocations (rule I4), and the list in which they and the rekey orders travel (rule K2).
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
+use base64::prelude::{BASE64_STANDARD_NO_PAD, Engine};
 use pallas_codec::hash::Hash;
+use pallas_codec::rekey::RekeyOrders;
 use pallas_codec::signing::{PublicKey, Signature, SigningKey};
-use serde::{Deserialize, Serialize};
+use pallas_codec::versioned::Format;
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
-use super::{Certificate, CertificateError, Peer, Role, Site};
+use super::{Certificate, CertificateError, Peer, Role, Site, Subject};
 
 const SIGNATURE_DOMAIN: &str = "pallas revocation 1";
+const ORDERS_FORMAT: Format = Format::new("the rekey orders of a revocation list", 1);
 
 /// Permanently revokes `key`. Revoking an invitation also revokes its device. Revoking an administrator voids only their
 /// unused invitations: if it revoked their devices too, it could leave the site with no device at all.
@@ -64,14 +68,46 @@ struct SignerGroup {
     signatures: BTreeMap<PublicKey, Signature>,
 }
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+/// A device of release 0.4 may be the only survivor of a site, and decodes nothing but groups. So the rekey orders are
+/// encoded as a last group that revokes no key, in the name of its certificate. See journal/rekey.md.
+impl SignerGroup {
+    fn from_rekey_orders(orders: &RekeyOrders) -> Self {
+        let name = BASE64_STANDARD_NO_PAD.encode(ORDERS_FORMAT.encode(orders));
+        let subject = Subject { key: PublicKey::default(), name, role: Role::Server, access: Default::default() };
+        let administrator = Some(Certificate { subject, signature: Signature::default() });
+        Self { administrator, signatures: BTreeMap::new() }
+    }
+
+    fn decode_rekey_orders<E: de::Error>(self) -> Result<RekeyOrders, E> {
+        let name = self.administrator.map(|certificate| certificate.subject.name).unwrap_or_default();
+        ORDERS_FORMAT.decode(&BASE64_STANDARD_NO_PAD.decode(name).map_err(E::custom)?).map_err(E::custom)
+    }
+}
+
+#[derive(Clone, Debug, Default)]
 struct ListContent {
     groups: Vec<SignerGroup>,
-    #[serde(skip)]
+    rekey_orders: RekeyOrders,
     hash: OnceLock<Hash>,
 }
 
-/// The revocations that the register carries. The list only grows. A clone takes constant time.
+impl Serialize for ListContent {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let last_group = (!self.rekey_orders.is_empty()).then(|| SignerGroup::from_rekey_orders(&self.rekey_orders));
+        serializer.collect_seq(self.groups.iter().chain(&last_group))
+    }
+}
+
+impl<'de> Deserialize<'de> for ListContent {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let mut groups = Vec::<SignerGroup>::deserialize(deserializer)?;
+        let last_group = groups.pop_if(|group| group.signatures.is_empty());
+        let rekey_orders = last_group.map(SignerGroup::decode_rekey_orders).transpose()?.unwrap_or_default();
+        Ok(Self { groups, rekey_orders, hash: OnceLock::new() })
+    }
+}
+
+/// The revocations and rekey orders that the register carries. The list only grows. A clone takes constant time.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct RevocationList(Arc<ListContent>);
 
@@ -84,28 +120,49 @@ impl PartialEq for RevocationList {
 }
 
 impl RevocationList {
-    /// The hash covers only the revoked keys, so it depends neither on their order nor on who has signed.
+    /// The hash covers only the revoked keys and the ids of the data keys, so it depends neither on their order nor on who has signed.
     pub fn get_hash(&self) -> Hash {
         *self.0.hash.get_or_init(|| {
             let mut keys = Vec::from_iter(self.keys().map(|key| key.0));
             keys.sort_unstable();
-            Hash::compute(keys.as_flattened())
+            let mut bytes = keys.into_flattened();
+            bytes.extend(self.rekey_orders().iter().flat_map(|order| order.key_id().0));
+            Hash::compute(&bytes)
         })
     }
 
     pub fn is_empty(&self) -> bool {
-        self.0.groups.is_empty()
+        self.0.groups.is_empty() && self.rekey_orders().is_empty()
+    }
+
+    pub fn rekey_orders(&self) -> &RekeyOrders {
+        &self.0.rekey_orders
+    }
+
+    /// Returns whether `orders` have a new key.
+    pub fn merge_rekey_orders(&mut self, orders: &RekeyOrders) -> bool {
+        if self.covers_rekey_orders(orders) {
+            return false;
+        }
+        let content = Arc::make_mut(&mut self.0);
+        content.hash = OnceLock::new();
+        content.rekey_orders.merge(orders)
+    }
+
+    fn covers_rekey_orders(&self, orders: &RekeyOrders) -> bool {
+        orders.iter().all(|order| self.rekey_orders().covers_key(order.key_id()))
     }
 
     /// Returns what [`Self::merge`] has to add to `base` to give this list, or `None` if `base` has another key.
     pub fn find_additions(&self, base: &Self) -> Option<Self> {
-        base.keys().all(|key| self.contains(key)).then(|| {
+        (base.keys().all(|key| self.contains(key)) && self.covers_rekey_orders(base.rekey_orders())).then(|| {
             let mut groups = self.0.groups.clone();
             groups.retain_mut(|group| {
                 group.signatures.retain(|&key, _| !base.contains(key));
                 !group.signatures.is_empty()
             });
-            Self(Arc::new(ListContent { groups, hash: OnceLock::new() }))
+            let orders = self.rekey_orders().iter().filter(|order| !base.rekey_orders().covers_key(order.key_id()));
+            Self(Arc::new(ListContent { groups, rekey_orders: orders.cloned().collect(), hash: OnceLock::new() }))
         })
     }
 
@@ -118,7 +175,7 @@ impl RevocationList {
 
     /// Adds the revocations of another branch, also those whose signer only this list revokes. Returns whether any is new.
     pub fn merge(&mut self, other: &Self) -> bool {
-        let mut has_grown = false;
+        let mut has_grown = self.merge_rekey_orders(other.rekey_orders());
         for group in &other.0.groups {
             for (&key, &signature) in &group.signatures {
                 has_grown |= self.insert_signature(key, group.administrator.clone(), signature);

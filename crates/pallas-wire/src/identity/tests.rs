@@ -1,4 +1,7 @@
-use pallas_codec::signing::SigningKey;
+use pallas_codec::cipher::DataKey;
+use pallas_codec::keyring::Keyring;
+use pallas_codec::rekey::{RekeyOrder, RekeyOrders};
+use pallas_codec::signing::{Signature, SigningKey};
 
 use super::*;
 
@@ -32,7 +35,7 @@ fn sign_revocation(revoked_key: usize, signer_role: Role) -> Revocation {
 
 #[test]
 fn only_administrators_and_invitations_delegate() {
-    let roles = [Role::Server, Role::Device, Role::Administrator, Role::Invitation];
+    let roles = [Role::Server, Role::Device, Role::Administrator, Role::Invitation, Role::Replica];
     for pair in roles.into_iter().flat_map(|issuer| roles.map(|subject| [issuer, subject])) {
         let expected = matches!(pair, [Role::Administrator, Role::Invitation] | [Role::Invitation, Role::Device]);
         assert_eq!(create_site(1).verify_chain(&create_chain(&pair)).is_ok(), expected, "{pair:?}");
@@ -100,4 +103,41 @@ fn the_hash_of_a_revocation_list_covers_only_its_sorted_keys() {
 
     let expected = pallas_codec::hash::Hash::compute([[8; 32], [9; 32]].as_flattened());
     assert_eq!(lists.map(|list| list.get_hash()), [expected; 2]);
+}
+
+/// Returns a list with one revocation after each of two rekeys.
+fn create_rekeyed_lists() -> [RevocationList; 2] {
+    let fleet = create_site(1).create_key_holder(&create_key(0));
+    let (keyring, mut list) = (Keyring::for_holder(DataKey([1; 32]), fleet.clone(), &[]), RevocationList::default());
+    list.insert(sign_revocation(5, Role::Administrator));
+    [(); 2].map(|()| {
+        let order = RekeyOrder::sign(&fleet, [], &keyring.list_later_keys(), &mut rand::rng()).unwrap();
+        keyring.open_orders(&RekeyOrders::from_iter([order]));
+        assert!(list.merge_rekey_orders(&keyring.get_orders()));
+        list.clone()
+    })
+}
+
+#[test]
+fn a_device_of_release_0_4_stores_rekey_orders_unchanged_and_finds_no_revocation_in_them() {
+    type PreviousList = Vec<(Option<Certificate>, std::collections::BTreeMap<PublicKey, Signature>)>;
+    let [_, list] = create_rekeyed_lists();
+
+    let previous: PreviousList = postcard::from_bytes(&postcard::to_stdvec(&list).unwrap()).unwrap();
+    let returned: RevocationList = postcard::from_bytes(&postcard::to_stdvec(&previous).unwrap()).unwrap();
+
+    assert!(previous.iter().flat_map(|(_, signatures)| signatures.keys()).eq([&create_key(5).public_key()]));
+    assert_eq!((returned.rekey_orders(), &returned), (list.rekey_orders(), &list));
+}
+
+#[test]
+fn the_additions_to_a_list_include_the_order_that_replaces_its_own() {
+    let [mut older, newer] = create_rekeyed_lists();
+    assert_ne!(older, newer);
+    assert_eq!(newer.clone().find_additions(&newer), Some(RevocationList::default()));
+    assert_eq!(older.find_additions(&newer), None);
+    assert!(!newer.clone().merge(&older));
+
+    assert!(older.merge(&newer.find_additions(&older).unwrap()));
+    assert_eq!(older, newer);
 }

@@ -10,7 +10,7 @@ use pallas_wire::identity::{Access, Collections, Role};
 
 #[derive(Subcommand, Debug)]
 pub enum CredentialCommand {
-    /// Create the credential file of a server, device or site administrator
+    /// Create the credential file of a server, device, site administrator or replica
     Issue(IssueArguments),
     /// Print the site, role, name and public key of a credential file
     Show {
@@ -31,6 +31,8 @@ enum IssuedRole {
     /// A person who invites and revokes the devices of one site, without the fleet key
     #[value(alias = "admin")]
     Administrator,
+    /// A reader of the site's backups; the file contains the site's data key, but cannot serve or sign
+    Replica,
 }
 
 #[derive(Args, Debug)]
@@ -90,10 +92,11 @@ fn issue_credential(arguments: IssueArguments) -> anyhow::Result<()> {
         IssuedRole::Server => Role::Server,
         IssuedRole::Device => Role::Device,
         IssuedRole::Administrator => Role::Administrator,
+        IssuedRole::Replica => Role::Replica,
     };
     anyhow::ensure!(
-        role != Role::Server || access == Access::default(),
-        "a server holds every collection; omit --read and --write"
+        !role.has_data_key() || access == Access::default(),
+        "a {role} holds every collection; omit --read and --write"
     );
     let fleet = FleetDirectory::open(&fleet_dir)?;
     let credential = create_credential_file(

@@ -10,7 +10,6 @@ use pallas_server::admin::{AdminClient, AdminError, ExportSource};
 use pallas_server::copy::backup::{EARLIER_STATES_WARNING, PARTIAL_TRANSFER_WARNING, lock_for_reading};
 use pallas_server::copy::{CopyGap, CopyReader, CopySnapshot};
 use pallas_server::store::HistoryScan;
-use pallas_wire::identity::Role;
 use pallas_wire::query::{ChangeFilter, Query, QueryAnswer};
 
 /// Returns the next entries of a history, or none at its end.
@@ -30,15 +29,16 @@ impl Source {
     }
 
     pub fn open_directory(directory: &Path, credential_path: &Path) -> Result<Self> {
-        let (credential, _lock) = (Credential::load(credential_path, Role::Server)?, lock_for_reading(directory)?);
-        let snapshot = CopySnapshot::read_directory(directory, Some(&credential.create_keyring()?))?;
+        let (keyring, _lock) =
+            (Credential::load_with_data_key(credential_path)?.create_keyring()?, lock_for_reading(directory)?);
+        let snapshot = CopySnapshot::read_directory(directory, Some(&keyring))?;
         if snapshot.is_partial_transfer {
             eprintln!("{PARTIAL_TRANSFER_WARNING}");
         }
         if snapshot.count_earlier_states() > 0 {
             eprintln!("{EARLIER_STATES_WARNING}");
         }
-        let reader = CopyReader::open(&snapshot, directory, &credential.create_keyring()?, &std::env::temp_dir())?;
+        let reader = CopyReader::open(&snapshot, directory, &keyring, &std::env::temp_dir())?;
         Ok(Self::Directory { reader: Box::new(reader), _lock })
     }
 
