@@ -179,7 +179,7 @@ impl Prefetcher {
     pub fn continue_pass(&mut self, now: Instant, newest_root: &ArchiveRoot) {
         let rate = self.site_load.estimate_request_rate(now, newest_root.sealed.write, self.config.seal_interval);
         // A candidate shares the link with no server.
-        self.link.scheduler.request_rate.set_per_second(now, if self.is_standby { rate } else { 0.0 });
+        self.link.scheduler.shares.request_rate.set_per_second(now, if self.is_standby { rate } else { 0.0 });
         let context = &mut Context {
             config: &self.config,
             now,

@@ -268,7 +268,7 @@ impl Leadership {
                 context.archive.on_message(context.now, &mut context.presence, &mut context.link, member, response)
             }
             DeviceBody::Client(request) => {
-                context.link.scheduler.request_rate.record_request(context.now);
+                context.link.scheduler.shares.request_rate.record_request(context.now);
                 self.link_prober.record_client_request(member);
                 self.handle_client_request(context, connection, request);
             }

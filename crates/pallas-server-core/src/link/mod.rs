@@ -10,6 +10,8 @@ pub mod costs;
 pub mod link_model;
 mod queue;
 pub mod scheduler;
+#[cfg(test)]
+mod tests;
 
 use std::time::Duration;
 
@@ -28,6 +30,11 @@ use self::scheduler::{AirtimeScheduler, TurnRequest};
 const MIN_CROWDED_DEVICES: usize = 64;
 /// A radio gives up a single packet within about this time. An earlier one would form an aggregate with it.
 const HIDDEN_PACKET_SPACING: Duration = Duration::from_millis(12);
+
+/// From this wait of packets for the link on, the classes below backlogs yield to requests.
+const MAX_SPARE_QUEUE_DELAY: Duration = Duration::from_millis(30);
+/// The channel access of a message, and that of its acknowledgement.
+const MESSAGE_ACCESS_AIRTIME: Duration = Duration::from_micros(400);
 
 /// The permission to start one turn at once.
 #[derive(Clone, Copy, Debug)]
@@ -53,13 +60,35 @@ impl Link {
     pub fn poll_grant(&mut self, now: Instant, transfer: Transfer) -> Result<Grant, Instant> {
         let (transfer, cost) =
             (self.queue.apply_inheritance(now, transfer), self.costs.get_rounded_cost(transfer.holder));
-        let earliest_time = self.queue.find_earliest_time(transfer.class);
-        let result = self.scheduler.request_turn(now, TurnRequest::new(transfer, cost), earliest_time);
+        let blocked_until = self.queue.find_blocked_time(transfer.class);
+        let result = self.scheduler.request_turn(now, TurnRequest::new(transfer, cost), blocked_until);
         match result {
-            Ok(_) => self.queue.remove_transfer(transfer),
-            Err(retry_time) => self.queue.submit_transfer(transfer, retry_time),
+            Ok(_) => self.queue.remove_flow(transfer.class, transfer.flow),
+            Err(retry_time) => self.queue.submit_flow(transfer.class, transfer.flow, retry_time),
         }
         result.map(|max_bytes| Grant { max_bytes, cost, transfer })
+    }
+
+    /// Like [`Self::poll_grant`], for a message to a device that is too short for a turn. The owner then sends it, and
+    /// calls [`Self::charge_message`].
+    pub fn poll_message(&mut self, now: Instant, class: Class, flow: Flow) -> Result<(), Instant> {
+        let start_time = self.scheduler.shares.find_start_time(now, class, self.queue.find_blocked_time(class));
+        if start_time > now {
+            self.queue.submit_flow(class, flow, start_time);
+            return Err(start_time);
+        }
+        self.queue.remove_flow(class, flow);
+        Ok(())
+    }
+
+    pub fn charge_message(&mut self, now: Instant, class: Class, holder: HolderId, byte_count: u64) {
+        let airtime = self.costs.get_rounded_cost(holder).get_airtime(byte_count) + MESSAGE_ACCESS_AIRTIME;
+        self.scheduler.shares.charge_airtime(now, class, airtime);
+    }
+
+    /// Records that the owner of `flow` leaves the link to requests until `retry_time`, so that no lower class takes it.
+    pub fn defer_flow(&mut self, class: Class, flow: Flow, retry_time: Instant) {
+        self.queue.submit_flow(class, flow, retry_time);
     }
 
     /// Starts a turn of `byte_count` bytes. Its owner ends it with [`AirtimeScheduler::finish_turn`] or
@@ -81,6 +110,7 @@ impl Link {
         self.scheduler.waiting_handshake_count = load.waiting_handshake_count;
         self.scheduler.record_slots_end(load.slots_end);
         self.scheduler.record_queue_delay(now, load.queue_delay);
+        self.scheduler.shares.record_congestion(now, load.queue_delay > MAX_SPARE_QUEUE_DELAY);
         self.contention.record_load(now, load, self.scheduler.count_devices(), self.scheduler.is_restoring);
         self.scheduler.set_hidden_stations(self.contention.has_hidden_stations(now));
     }

@@ -25,6 +25,10 @@ pub enum Class {
     Maintenance,
 }
 
+impl Class {
+    pub(super) const COUNT: usize = Self::Maintenance as usize + 1;
+}
+
 /// The kind of work that a transfer belongs to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Flow {
@@ -63,18 +67,17 @@ pub(super) struct TransferQueue {
 }
 
 impl TransferQueue {
-    pub fn submit_transfer(&mut self, transfer: Transfer, retry_time: Instant) {
-        self.waiting.insert((transfer.class, transfer.flow), retry_time + POLL_TOLERANCE);
+    pub fn submit_flow(&mut self, class: Class, flow: Flow, retry_time: Instant) {
+        self.waiting.insert((class, flow), retry_time + POLL_TOLERANCE);
     }
 
-    pub fn remove_transfer(&mut self, transfer: Transfer) {
-        self.waiting.remove(&(transfer.class, transfer.flow));
+    pub fn remove_flow(&mut self, class: Class, flow: Flow) {
+        self.waiting.remove(&(class, flow));
     }
 
-    /// Returns until when the transfers that wait keep one of `class` from starting.
-    pub fn find_earliest_time(&self, class: Class) -> Instant {
-        let is_blocking = |other| other == Class::Succession && matches!(class, Class::Interactive | Class::Backlog);
-        let blocking = self.waiting.iter().filter(|&(&(other, _), _)| is_blocking(other));
+    /// Returns until when transfers of a higher class than `class` wait.
+    pub fn find_blocked_time(&self, class: Class) -> Instant {
+        let blocking = self.waiting.iter().filter(|&(&(other, _), _)| other < class);
         blocking.map(|(_, &expiry)| expiry).max().unwrap_or_default()
     }
 

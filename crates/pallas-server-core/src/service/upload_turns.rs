@@ -181,6 +181,9 @@ impl UploadTurns {
         let congestion_delay = queue_delay.saturating_sub(MAX_QUEUE_DELAY) * 2;
         let due_time = if is_idle { now } else { self.next_turn_time + congestion_delay };
         self.next_deadline = Some(due_time).filter(|&time| time > now && self.has_waiting_uploads());
+        if let Some(time) = self.next_deadline {
+            context.link.defer_flow(Class::Backlog, Flow::Upload, time);
+        }
         // Devices take unequal times to prepare their uploads, which must not all reach the link at once.
         let on_time = self.running.values().filter(|turn| context.link.scheduler.get_deadline(turn.id) > now);
         if due_time > now

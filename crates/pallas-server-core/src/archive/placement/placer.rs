@@ -29,6 +29,8 @@ const STORE_TIMEOUT: Duration = Duration::from_secs(3);
 const TIMEOUT_AIRTIME_MULTIPLE: u32 = 12;
 /// A stripe that is not placed after [`MAX_ROUNDS`] needs the slow holders, so each further round doubles the timeout.
 const MAX_TIMEOUT_DOUBLINGS: u32 = 4;
+/// A seal whose placement takes longer may be falling behind the writes, so it gets all time that requests leave.
+const MAX_SEAL_DURATION: Duration = Duration::from_secs(8);
 
 /// The stripes of one job. A stripe may already have locations, to which the placer adds.
 pub struct Placement {
@@ -197,9 +199,10 @@ impl Placer {
                     let flow =
                         if matches!(kind, JobKind::Seal | JobKind::Manifest) { Flow::Seal } else { Flow::Placement };
                     let byte_count = data.len() as u64;
-                    if kind == JobKind::Seal {
-                        let start_time = *state.first_send_time.get_or_insert(context.now);
-                        context.link.scheduler.background_share.record_waiting_seal(context.now, start_time);
+                    if kind == JobKind::Seal
+                        && context.now - *state.first_send_time.get_or_insert(context.now) > MAX_SEAL_DURATION
+                    {
+                        context.link.inherit_class(context.now, Flow::Seal, Class::Subscription);
                     }
                     let Some(grant) = context.poll_grant(Transfer::new(flow, self.class, location.holder)) else {
                         return round.unsent.push_front((location, data));

@@ -4,9 +4,9 @@
 //! each leaves the air, and grants the next one in time. journal/airtime-scheduler.md and
 //! journal/link-bursts.md have the options.
 
-mod background_share;
 mod request_rate;
 mod sender_limit;
+mod shares;
 #[cfg(test)]
 mod tests;
 mod timing;
@@ -22,12 +22,12 @@ use pallas_wire::time::Instant;
 use pallas_wire::transport::MAX_BURST_BYTES;
 use rustc_hash::FxHashMap;
 
-use self::background_share::BackgroundShare;
-use self::request_rate::RequestRate;
 use self::sender_limit::{SenderLimit, clamp_duration_ratio};
+use self::shares::ClassShares;
 pub use self::turn::TurnId;
 pub(crate) use self::turn::TurnRequest;
 use self::turn::{Arrival, Turn, Urgency};
+use super::Class;
 
 /// A turn is sent in one burst, so it must fit into a queue of 100 ms.
 const FOREGROUND_TURN_AIRTIME: Duration = Duration::from_millis(80);
@@ -116,9 +116,7 @@ pub struct AirtimeScheduler {
     /// Until then, turns are rare and only as large as a sample.
     handshakes_end: Instant,
     pub waiting_handshake_count: usize,
-    next_background_time: Instant,
-    pub background_share: BackgroundShare,
-    pub request_rate: RequestRate,
+    pub shares: ClassShares,
     /// The number of `devices` with a gated connection.
     gated_count: usize,
     pub(super) is_restoring: bool,
@@ -193,7 +191,6 @@ impl AirtimeScheduler {
 
     /// An access point gets the channel no more often than each station, so its queue drains only while turns pause.
     pub fn record_queue_delay(&mut self, now: Instant, delay: Duration) {
-        self.background_share.record_queue_delay(now, delay);
         if now - self.queue_drain_time >= MAX_PAUSE {
             self.queue_pause_starts = [now; _];
         }
@@ -226,16 +223,18 @@ impl AirtimeScheduler {
     }
 
     /// Returns the most bytes that a turn which starts `now` may carry, or the time at which to ask again.
+    /// Transfers of higher classes wait until `blocked_until`.
     pub(crate) fn request_turn(
         &mut self,
         now: Instant,
         request: TurnRequest,
-        earliest_time: Instant,
+        blocked_until: Instant,
     ) -> Result<u64, Instant> {
-        let (airtime, earliest_time) = match request.urgency {
-            Urgency::Critical | Urgency::Foreground => (FOREGROUND_TURN_AIRTIME, earliest_time),
-            Urgency::Background => (BACKGROUND_TURN_AIRTIME, self.next_background_time),
+        let airtime = match request.urgency {
+            Urgency::Critical | Urgency::Foreground => FOREGROUND_TURN_AIRTIME,
+            Urgency::Background => BACKGROUND_TURN_AIRTIME,
         };
+        let earliest_time = self.shares.find_start_time(now, request.class, blocked_until);
         let last_grant_time = self.turns.values().next_back().map_or(Instant::default(), |turn| turn.granted_at);
         let has_handshakes = self.has_handshakes(now);
         let earliest_time = earliest_time.max(last_grant_time + HANDSHAKE_TURN_INTERVAL * u32::from(has_handshakes));
@@ -244,7 +243,7 @@ impl AirtimeScheduler {
         let start_time = earliest_time
             .max(pause_end)
             .max(self.find_downlink_time(now, request))
-            .max(self.find_start_time(now, request, airtime));
+            .max(self.find_start_time(now, request, airtime, blocked_until > now));
         if start_time > now {
             // The turns that measure devices are small whatever the limit.
             if request.urgency == Urgency::Foreground && (!request.reports_progress || self.has_large_turn()) {
@@ -290,10 +289,7 @@ impl AirtimeScheduler {
         let airtime = Duration::from_secs_f64(seconds_per_byte * byte_count as f64);
         self.max_round_trip = device.round_trip.max(self.max_round_trip * 63 / 64);
         let timeout = TURN_TIMEOUT * (1 << device.consecutive_failure_count.min(MAX_TIMEOUT_DOUBLINGS));
-        if request.urgency == Urgency::Background {
-            self.next_background_time =
-                now + airtime * self.background_share.get_period_multiple(now, self.request_rate.get_per_second(now));
-        }
+        self.shares.charge_airtime(now, request.class, airtime);
         let (planned_start, deadline) = match self.find_timed_connection(request) {
             Some(connection) => {
                 let start_time = self.plan_timed_start(now, request.holder);
@@ -391,11 +387,8 @@ impl AirtimeScheduler {
             let ratio = seconds_per_byte / turn.request.cost.get_airtime(1).as_secs_f64();
             self.sender_limit.record_duration_ratio(ratio, turn.is_timed);
         }
-        if turn.request.urgency == Urgency::Background && id == TurnId(self.turn_count) {
-            let period = (now - turn.granted_at)
-                * self.background_share.get_period_multiple(now, self.request_rate.get_per_second(now));
-            self.next_background_time = self.next_background_time.min(turn.granted_at + period);
-        }
+        let planned_airtime = Duration::from_secs_f64(turn.planned_seconds_per_byte * byte_count as f64);
+        self.shares.refund_airtime(now, turn.request.class, planned_airtime.saturating_sub(now - turn.granted_at));
     }
 
     /// Ends a turn that has missed its deadline or lost its connection.
@@ -472,17 +465,21 @@ impl AirtimeScheduler {
         self.turns.values().any(|turn| turn.request.reports_progress && turn.byte_count > 4 * MAX_SMALL_TURN_BYTES)
     }
 
-    fn find_start_time(&self, now: Instant, request: TurnRequest, airtime: Duration) -> Instant {
+    /// A turn that `is_outranked` would never find the link idle, so it takes its minimum share without waiting for that.
+    fn find_start_time(&self, now: Instant, request: TurnRequest, airtime: Duration, is_outranked: bool) -> Instant {
         let (sender_limit, round_trip) = (self.get_sender_limit(), self.get_grant_lead(request));
         if self.find_preferred_sender(now) == Some(request.holder) {
             return now;
         }
         // The predicted ends are too early on a congested link, so the airtime in flight has a limit too.
-        let in_flight =
-            self.turns.values().filter(|turn| turn.deadline > now && turn.request.urgency == request.urgency);
+        let is_peer = |other: TurnRequest| {
+            if is_outranked { other.class == request.class } else { other.urgency == request.urgency }
+        };
+        let in_flight = self.turns.values().filter(|turn| turn.deadline > now && is_peer(turn.request));
         let max_airtime = match request.urgency {
             Urgency::Critical | Urgency::Foreground => (airtime + round_trip) * sender_limit as u32,
-            Urgency::Background => airtime,
+            Urgency::Background if request.class == Class::Maintenance => airtime,
+            Urgency::Background => (airtime + round_trip) * sender_limit as u32,
         };
         let get_airtime = |turn: &Turn| {
             let min_airtime = match turn.request {
@@ -501,6 +498,9 @@ impl AirtimeScheduler {
         };
         if in_flight.clone().map(get_airtime).sum::<Duration>() > max_airtime {
             return in_flight.map(|turn| turn.deadline).fold(now + airtime / 4, Instant::min);
+        }
+        if is_outranked {
+            return now;
         }
         // A probe is too short to cover the round trip of the next grant, which would find the link idle.
         let is_probe = request.urgency == Urgency::Critical || !self.is_rate_confirmed(request.holder);

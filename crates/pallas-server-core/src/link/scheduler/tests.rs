@@ -7,6 +7,7 @@ fn create_request(urgency: Urgency) -> TurnRequest {
         holder: HolderId(Default::default()),
         cost: ByteCost::MIN,
         reports_progress: false,
+        class: [Class::Succession, Class::Interactive, Class::Maintenance][urgency as usize],
         urgency,
         is_uplink: false,
     }

@@ -33,6 +33,7 @@ pub(crate) struct TurnRequest {
     pub cost: ByteCost,
     /// Whether the turn arrives as many messages, whose progress its owner records.
     pub reports_progress: bool,
+    pub(super) class: Class,
     pub(super) urgency: Urgency,
     pub is_uplink: bool,
 }
@@ -44,7 +45,14 @@ impl TurnRequest {
             Class::Interactive | Class::Backlog => Urgency::Foreground,
             Class::Subscription | Class::Attachment | Class::Maintenance => Urgency::Background,
         };
-        Self { holder, cost, reports_progress, urgency, is_uplink: !matches!(flow, Flow::Seal | Flow::Placement) }
+        Self {
+            holder,
+            cost,
+            reports_progress,
+            class,
+            urgency,
+            is_uplink: !matches!(flow, Flow::Seal | Flow::Placement),
+        }
     }
 }
 
