@@ -90,6 +90,7 @@ pub struct Device {
     acceptor: Acceptor,
     client: Client,
     open_uploads: OpenUploads,
+    digest_job: Option<holder::DigestJob>,
     is_charging: bool,
     /// `None` while a report is due whatever the free space.
     reported_space: Option<FreeSpace>,
@@ -112,7 +113,14 @@ impl Device {
         if let Some(revocations) = acceptor.revocations() {
             client.check_revocations(storage, revocations)?;
         }
-        Ok(Self { acceptor, client, open_uploads: OpenUploads::default(), is_charging: false, reported_space: None })
+        Ok(Self {
+            acceptor,
+            client,
+            open_uploads: OpenUploads::default(),
+            digest_job: None,
+            is_charging: false,
+            reported_space: None,
+        })
     }
 
     pub fn acceptor(&self) -> &Acceptor {
@@ -152,7 +160,7 @@ impl Device {
         if server != previous_server {
             self.client.server_release = self.acceptor.get_server_release().unwrap_or(Release::CURRENT);
             self.client.replace_session(storage, server.map(|server| server.epoch))?;
-            self.reported_space = None;
+            (self.reported_space, self.digest_job) = (None, None);
         }
         // A device that takes part in a forced recovery has released all its writes before the order.
         if self.acceptor.has_recovery_order && matches!(self.client.get_site_state(), Some(SiteState::Restoring(_))) {
@@ -250,6 +258,10 @@ impl Device {
         for request in self.client.collect_requests(now, storage)? {
             self.acceptor.send(DeviceBody::Client(request));
         }
+        if let Some(response) = self.digest_job.as_mut().map(|job| job.read_slice(storage)).transpose()?.flatten() {
+            self.digest_job = None;
+            self.acceptor.send(DeviceBody::Holder(response));
+        }
         self.report_changed_space(storage);
         let messages = std::iter::from_fn(|| self.acceptor.poll_message()).collect();
         let closed_connections = self.acceptor.take_closed_connections();
@@ -262,7 +274,7 @@ impl Device {
     }
 
     pub fn next_deadline(&self) -> Option<Instant> {
-        self.client.next_deadline
+        if self.digest_job.is_some() { Some(Instant::default()) } else { self.client.next_deadline }
     }
 
     pub fn discovery_mode(&self) -> DiscoveryMode {
@@ -301,6 +313,9 @@ impl Device {
             }
             Delivery::Holder(request) => {
                 self.reported_space.take_if(|_| request == HolderRequest::ReportCapacity);
+                if let HolderRequest::ComputeDigests { request_id, groups } = &request {
+                    self.digest_job = Some(holder::DigestJob::new(*request_id, groups));
+                }
                 let responses = holder::handle_request(storage, request)?;
                 responses.into_iter().for_each(|response| self.acceptor.send(DeviceBody::Holder(response)));
                 Ok(())

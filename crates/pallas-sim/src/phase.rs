@@ -47,7 +47,7 @@ impl Phase {
             Effect::Store { effect: StoreEffect::Apply { .. }, .. } => Self::BatchApplication,
             Effect::Archive(ArchiveEffect::Run { work, .. }) => match work {
                 Work::IngestStripe(_) => Self::StripeIngestion,
-                Work::InstallSegments(_) => Self::SegmentInstallation,
+                Work::InstallSegments(_) | Work::InstallPartialSegments(_) => Self::SegmentInstallation,
                 Work::BuildSegment { positions, .. } if *positions.end() > committed?.archive.sealed.write => {
                     Self::SealBuild
                 }

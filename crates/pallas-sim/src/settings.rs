@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use pallas_codec::cipher::DataKey;
 use pallas_codec::keyring::Keyring;
-use pallas_server_core::archive::{ArchiveConfig, RestorePolicy};
+use pallas_server_core::archive::ArchiveConfig;
 use pallas_wire::quorum::FAULT_BOUND;
 use pallas_wire::simulation::Mutation;
 use rand::seq::{IndexedRandom, index};
@@ -193,7 +193,7 @@ impl Settings {
             self.archive.max_page_stripes = choose_value(rng, &[2, 4, 8]);
             self.archive.slice_stripe_count = choose_value(rng, &[2, 1_024]);
             self.archive.max_digested_bytes = choose_value(rng, &[1, 1 << 20]);
-            self.archive.restore_policy = choose_value(rng, &[RestorePolicy::Full, RestorePolicy::DeferAttachments]);
+            self.archive.defers_attachments = choose_value(rng, &[false, true]);
         }
     }
 }

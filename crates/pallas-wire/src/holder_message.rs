@@ -1,6 +1,7 @@
 //! The messages between a server's archive and the holders of fragments.
 
 use bytes::Bytes;
+use pallas_codec::hash::Hash;
 use serde::{Deserialize, Serialize};
 
 use super::stripe::{FragmentId, Stamp};
@@ -22,6 +23,39 @@ pub enum HolderRequest {
     Pad { length: u16 },
     /// Has the device's transport discard the undelivered [`HolderResponse::Data`] messages of this connection.
     CancelReads,
+    /// Reads every fragment of the stripes of `groups` from the store again (rule S11). It replaces an unfinished request.
+    /// From release 0.5.
+    ComputeDigests { request_id: u64, groups: Vec<StripePrefixes> },
+}
+
+/// Names a set of stripes by the first bytes of their hashes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StripePrefixes {
+    prefix_length: u8,
+    prefixes: Bytes,
+}
+
+impl StripePrefixes {
+    /// `prefix_length` must not exceed the length of a hash.
+    pub fn new(prefix_length: u8, hashes: impl Iterator<Item = Hash>) -> Self {
+        Self {
+            prefix_length,
+            prefixes: hashes.flat_map(|hash| hash.0.into_iter().take(prefix_length.into())).collect(),
+        }
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &[u8]> {
+        self.prefixes.chunks_exact(self.prefix_length.max(1).into())
+    }
+
+    pub fn count_bytes(&self) -> usize {
+        self.prefixes.len()
+    }
+}
+
+/// Returns the first 8 bytes of the hash of `fragment`, tag included. The digest of several fragments is the XOR of theirs.
+pub fn compute_fragment_digest(fragment: &[u8]) -> u64 {
+    u64::from_le_bytes(*Hash::compute(fragment).0.first_chunk().expect("a hash is longer than a digest"))
 }
 
 /// `free_bytes` is the space that the device has left for fragments.
@@ -57,6 +91,15 @@ pub enum HolderResponse {
         free_bytes: u64,
     },
     Padding(Bytes),
+    /// A [`HolderRequest::ComputeDigests`] has arrived, which ends its turn.
+    DigestsStarted {
+        request_id: u64,
+    },
+    /// For each group of that request, the digest of the intact fragments.
+    Digests {
+        request_id: u64,
+        digests: Vec<[u8; 8]>,
+    },
 }
 
 impl HolderRequest {
@@ -64,7 +107,11 @@ impl HolderRequest {
         match self {
             Self::CancelReads => Priority::Control,
             Self::Read { .. } | Self::ReportCapacity => Priority::Write,
-            Self::Store { .. } | Self::Delete { .. } | Self::List { .. } | Self::Pad { .. } => Priority::Bulk,
+            Self::ComputeDigests { .. }
+            | Self::Store { .. }
+            | Self::Delete { .. }
+            | Self::List { .. }
+            | Self::Pad { .. } => Priority::Bulk,
         }
     }
 }
@@ -73,6 +120,7 @@ impl HolderResponse {
     pub fn priority(&self) -> Priority {
         match self {
             Self::Capacity { .. } | Self::Stored { .. } | Self::Deleted { .. } => Priority::Write,
+            Self::DigestsStarted { .. } | Self::Digests { .. } => Priority::Write,
             Self::Data { .. } => Priority::Cancellable,
             Self::Padding(_) => Priority::Granted,
             Self::Inventory { .. } => Priority::Bulk,
@@ -85,7 +133,7 @@ impl HolderResponse {
             | Self::Stored { free_bytes, .. }
             | Self::Deleted { free_bytes }
             | Self::Inventory { free_bytes, .. } => Some(free_bytes),
-            Self::Data { .. } | Self::Padding(_) => None,
+            Self::Data { .. } | Self::Padding(_) | Self::DigestsStarted { .. } | Self::Digests { .. } => None,
         }
     }
 }

@@ -3,6 +3,7 @@
 //! A fragment is one record in [`Table::FragmentStamps`] and a run of chunks in [`Table::Fragments`], so that reading
 //! a range does not load the whole fragment.
 
+mod digests;
 #[cfg(test)]
 mod tests;
 
@@ -14,6 +15,7 @@ use pallas_wire::simulation::RareState;
 use pallas_wire::stripe::{FragmentId, Stamp};
 use serde::{Deserialize, Serialize};
 
+pub use self::digests::DigestJob;
 use crate::storage::{Storage, StorageError, Table};
 
 /// The longest range that one request may read.
@@ -59,6 +61,8 @@ pub fn handle_request(storage: &mut dyn Storage, request: HolderRequest) -> Resu
         HolderRequest::ReportCapacity => return Ok(Vec::new()),
         // The driver has passed it to the transport.
         HolderRequest::CancelReads => return Ok(Vec::new()),
+        // The caller runs a `DigestJob`.
+        HolderRequest::ComputeDigests { request_id, .. } => HolderResponse::DigestsStarted { request_id },
         HolderRequest::Pad { length } => HolderResponse::Padding(vec![0; length.into()].into()),
     };
     Ok(vec![response])

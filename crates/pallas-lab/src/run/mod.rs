@@ -81,6 +81,7 @@ async fn run_phases(site: &Arc<Site>, options: &RunOptions) -> Result<Measuremen
     site.start_nodes().await?;
     require_within(PRIMARY_START_TIMEOUT, "the primary serves", || site.servers[0].is_serving()).await?;
     preload::wait_until_presence_is_current(site).await?;
+    preload::set_restore_policy(site).await?;
     let load = Load::new(site, trace, preload.history_sample.clone(), preload.write_count);
     apps::start_group_apps(&load).await?;
     let preload_time = preload_start.elapsed();

@@ -94,6 +94,20 @@ pub async fn preload_site(
     Ok((summary, reader))
 }
 
+/// Sets the scenario's policy, and waits until the site's attachments have the digests that it needs.
+pub async fn set_restore_policy(site: &Site) -> Result<()> {
+    let Some(policy) = &site.spec.scenario.server.restore_policy else { return Ok(()) };
+    let mut command = site.fleet.create_command(&["site", "set", "restore-policy", policy, "--data-dir"]);
+    command.arg(site.directories.get_data_directory(&site.servers[0].node.name));
+    let output = tokio::task::block_in_place(|| command.output())?;
+    anyhow::ensure!(output.status.success(), "cannot set the policy: {}", String::from_utf8_lossy(&output.stderr));
+    let has_digests = || {
+        policy == "full"
+            || site.servers[0].get_observation().is_some_and(|last| last.archive.details["undigested_bytes"] == 0)
+    };
+    require_within(UPKEEP_TIMEOUT, "every attachment has digests", has_digests).await
+}
+
 /// Ends once the server has used the idle airtime that the trace's days and nights would have given it.
 async fn import_interval(site: &Site, mut importer: Importer, until: Option<TimeOffset>) -> Result<Importer> {
     let mut is_complete = false;

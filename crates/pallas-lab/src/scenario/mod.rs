@@ -96,6 +96,8 @@ pub struct ServerOptions {
     pub memory: Option<ByteSize>,
     /// Further arguments of `pallas serve`.
     pub arguments: Vec<String>,
+    /// The argument of `pallas site set restore-policy`, which runs before the live phase.
+    pub restore_policy: Option<String>,
 }
 
 #[derive(Clone, Debug, Deserialize)]

@@ -9,17 +9,6 @@ use crate::merge_policy::MergePolicy;
 const MINUTE: Duration = Duration::from_secs(60);
 const HOUR: Duration = Duration::from_secs(60 * 60);
 
-/// Which stripes a spare must have on its disk before it serves (rule S7).
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum RestorePolicy {
-    #[default]
-    Full,
-    /// Serves records before the stripes of attachments are restored, which saves about 3 minutes for each GB of them.
-    /// It is off because promise 3 names every stripe. Turn it on when `pallas check` suggests it, and attachments may
-    /// answer `restoring` for a while. See journal/deferred-attachments.md.
-    DeferAttachments,
-}
-
 #[derive(Clone, Debug)]
 pub struct ArchiveConfig {
     /// The highest level that this server supports.
@@ -31,7 +20,10 @@ pub struct ArchiveConfig {
     /// The raw size of a full bundle. A larger one compresses better, but applying it delays new writes for longer.
     pub bundle_raw_bytes: usize,
     pub merge_policy: MergePolicy,
-    pub restore_policy: RestorePolicy,
+    /// Whether a spare serves without the stripes of attachments, even if no device can verify them. It is off because
+    /// the server may then accept writes before it learns that an attachment's holders are absent. Turn it on if those
+    /// hold up a rebuild. See journal/deferred-attachments.md.
+    pub defers_attachments: bool,
     /// The limit on the long-term share of the link's time that full merges take.
     pub full_merge_airtime_share: f64,
 
@@ -79,7 +71,7 @@ impl Default for ArchiveConfig {
             seal_raw_bytes: 16 << 20,
             bundle_raw_bytes: 6 << 20,
             merge_policy: MergePolicy::default(),
-            restore_policy: RestorePolicy::default(),
+            defers_attachments: false,
             full_merge_airtime_share: 0.008,
 
             drain_period: MINUTE / 2,

@@ -11,7 +11,7 @@ use pallas_wire::stripe::{FragmentId, Stripe, StripeContent};
 use pallas_wire::write::AdmittedWrite;
 
 use super::manifest::HolderDigests;
-use super::status::{DrillReport, ReadinessReport};
+use super::status::{DrillReport, ReadinessReport, RestorePolicy};
 use crate::erasure::{ErasedValues, ErasureSurvey};
 use crate::salvage::{Replay, SalvagedWrite};
 
@@ -90,6 +90,8 @@ pub enum Work {
     VerifyStripe(Hash),
     /// Makes these segments, oldest first, the sealed history of the record store.
     InstallSegments(Vec<SegmentListing>),
+    /// The same, but from now on the stripes of attachments may be ingested later. A read that needs one fails until then.
+    InstallPartialSegments(Vec<SegmentListing>),
     /// Encodes a range of the log as local stripes, without the values that its own markers erase.
     /// A block exceeds `max_block_bytes` by at most one entry. Gives [`WorkOutput::Built`].
     BuildSegment {
@@ -143,6 +145,7 @@ impl Work {
             self,
             Self::ListStripes
                 | Self::InstallSegments(_)
+                | Self::InstallPartialSegments(_)
                 | Self::RetainStripes(_)
                 | Self::DeleteOlderCopy { .. }
                 | Self::DiscardScratch
@@ -244,6 +247,8 @@ pub enum AdminRequest {
     CompleteErasures,
     CheckReadiness,
     RunDrill,
+    /// Gives [`AdminReply::Queued`].
+    SetRestorePolicy(RestorePolicy),
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -252,6 +257,8 @@ pub enum AdminReply {
     Readiness(Box<ReadinessReport>),
     Drill(DrillReport),
     Erasures(ErasureProgress),
+    /// The next manifest has the change.
+    Queued,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
@@ -274,4 +281,6 @@ pub enum AdminError {
     NotContiguous { first: WritePosition, sealed: WritePosition },
     #[error("{0}")]
     Failed(String),
+    #[error("this restore policy needs format level 5; run `pallas site upgrade` first")]
+    PolicyNeedsUpgrade,
 }

@@ -14,7 +14,7 @@ use pallas_wire::register::branch::LostStripes;
 use super::context::Context;
 use super::coverage::StripeShortfalls;
 use super::restore::Restore;
-use super::{Archive, Manifest, Phase, RestorePolicy, Segment};
+use super::{Archive, Manifest, Phase, Segment};
 use crate::membership::presence::Presence;
 
 /// The time that connected holders get to accept the new epoch's certificate, before a stripe is given up.
@@ -95,7 +95,7 @@ pub(super) fn skip_permitted_stripes(context: &mut Context, restore: &mut Restor
         return;
     }
     // Only a stripe that the restore waits for can be given up.
-    restore.policy = RestorePolicy::Full;
+    restore.may_leave_attachments = false;
     if context.is_due(restore.started_at() + HOLDER_GRACE_PERIOD) {
         restore.skip_lost_stripes(context, permitted);
     }

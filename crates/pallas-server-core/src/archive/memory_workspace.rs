@@ -81,7 +81,7 @@ pub struct MemoryWorkspace<Entry> {
     /// One in this many entries gets a stripe of an attachment. That stripe holds no entry, so the log is whole without it.
     pub attachment_interval: Option<u64>,
     /// Whether segments may be installed before their attachments are ingested.
-    pub allows_pending_attachments: bool,
+    allows_pending_attachments: bool,
     entries_per_stripe: usize,
     installed_stripes: BTreeSet<Hash>,
     ingested: BTreeMap<Hash, Vec<Entry>>,
@@ -149,6 +149,10 @@ impl<Entry: MemoryEntry> WorkspaceIo for MemoryWorkspace<Entry> {
         let (_first_position, entries): (u64, _) = postcard::from_bytes(&encoded).map_err(WorkError::from_cause)?;
         self.ingested.insert(hash, entries);
         Ok(())
+    }
+
+    fn allow_pending_attachments(&mut self) {
+        self.allows_pending_attachments = true;
     }
 
     fn install_segments(&mut self, listings: &[SegmentListing]) -> WorkResult<()> {

@@ -29,6 +29,7 @@ mod site_load;
 mod space;
 #[cfg(test)]
 mod tests;
+mod verification;
 pub mod worker;
 
 use std::collections::BTreeSet;
@@ -44,7 +45,7 @@ pub use pallas_wire::status::archive as status;
 use pallas_wire::stripe::{ArchiveRoot, HolderId};
 use pallas_wire::time::Instant;
 
-pub use self::config::{ArchiveConfig, RestorePolicy};
+pub use self::config::ArchiveConfig;
 use self::context::{Context, SharedState, UnsealedTail};
 pub(crate) use self::coverage::{Shortfall, select_needed_holders};
 pub use self::effect::*;
@@ -56,7 +57,7 @@ pub(crate) use self::readiness::list_quorum_needs;
 use self::restore::{Restore, RestorePurpose};
 pub use self::salvage::Salvager;
 pub(crate) use self::space::{Balances, MAX_DEVICE_BYTES, SpaceLedger, SpaceUse};
-pub use self::status::{ArchiveStatus, RestoreStatus};
+pub use self::status::{ArchiveStatus, RestorePolicy, RestoreStatus};
 use self::status::{HolderStatus, SpaceStatus};
 use crate::link::Link;
 use crate::membership::presence::Presence;
@@ -213,8 +214,10 @@ impl Archive {
         self.state.fetcher.on_online();
         self.handle_input(now, presence, link, |context, phase| {
             context.presence.set_online(now, member, name);
-            if let Phase::Serving(maintenance) = phase {
-                maintenance.on_online(context, context.presence.get_holder_id(member));
+            match phase {
+                Phase::Serving(maintenance) => maintenance.on_online(context, context.presence.get_holder_id(member)),
+                Phase::Restoring(restore) => restore.verifier.on_online(now),
+                _ => {}
             }
         });
     }
@@ -270,10 +273,10 @@ impl Archive {
         presence.set_offline(now, holder);
         self.state.is_readiness_outdated = true;
         self.state.fetcher.on_offline(holder);
-        self.handle_input(now, presence, link, |_, phase| {
-            if let Phase::Serving(maintenance) = phase {
-                maintenance.on_offline(holder);
-            }
+        self.handle_input(now, presence, link, |context, phase| match phase {
+            Phase::Serving(maintenance) => maintenance.on_offline(holder),
+            Phase::Restoring(restore) => restore.verifier.on_offline(context, holder),
+            _ => {}
         });
     }
 
@@ -335,6 +338,7 @@ impl Archive {
                     context.presence.set_charging(holder, is_charging);
                 }
                 (Phase::Serving(maintenance), response) => maintenance.on_response(context, holder, response),
+                (Phase::Restoring(restore), response) => restore.verifier.on_response(context, holder, &response),
                 _ => {}
             }
         });
@@ -535,6 +539,8 @@ impl Archive {
         if let Some(manifest) = self.manifest() {
             status.stored_bytes = manifest.sum_stored_bytes(&manifest.segments);
             status.manifest_bytes = manifest.sum_metadata_bytes();
+            status.restore_policy = self.is_root_read().then_some(manifest.restore_policy);
+            status.undigested_bytes = manifest.sum_undigested_bytes();
             (status.segment_count, status.stripe_count) = (manifest.segments.len(), manifest.iter_stripes().len());
         }
         ArchiveStatus {
@@ -604,6 +610,7 @@ impl Archive {
                 restore.record_progress(context);
                 lost_stripes::skip_permitted_stripes(context, restore, &self.permitted_losses);
                 restore.reread_blocked_stripes(context);
+                restore.verify_attachments(context);
             }
             Phase::RestoreFailed { retry_at } => {
                 if context.is_due(*retry_at) {

@@ -13,7 +13,7 @@ use pallas_wire::stripe::{ArchiveRoot, HolderId, Stripe};
 use pallas_wire::time::Instant;
 
 use super::MAX_RESTORE_FAILURES;
-use super::config::{ArchiveConfig, RestorePolicy};
+use super::config::ArchiveConfig;
 use super::context::{Context, SharedState};
 use super::coverage::StripeShortfalls;
 use super::effect::{ArchiveEffect, JobId, Work, WorkError, WorkOutput, Workspace};
@@ -214,13 +214,12 @@ impl Prefetcher {
             }
         }
         // A candidate's prefetch is the start of its rebuild. A standby has the time to fetch attachments too.
-        let policy = if self.is_standby { RestorePolicy::Full } else { context.config.restore_policy };
         let needs_pass = is_outdated(&self.prefetched_root)
-            && (policy == RestorePolicy::Full || self.deferred_root.as_ref().is_none_or(is_outdated));
+            && (self.is_standby || self.deferred_root.as_ref().is_none_or(is_outdated));
         if self.pass.is_none() && needs_pass && context.is_due(self.next_pass_at) {
             let purpose = RestorePurpose::Prefetch { skipped_stripes: self.prefetched_stripes.required.clone() };
             let mut restore = Restore::start(context, newest_root.manifest.clone(), purpose);
-            restore.policy = policy;
+            restore.may_leave_attachments = !self.is_standby;
             self.pass = Some(Pass { restore, root: newest_root.clone() });
             self.next_pass_at = now + context.config.retry_delay;
         }

@@ -12,12 +12,14 @@ use pallas_wire::stripe::{HolderId, Stripe};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::airtime::{TRANSPORT_OVERHEAD_FACTOR, estimate_pull_airtime};
-use super::config::RestorePolicy;
 use super::context::{Context, QuorumNeed};
 use super::coverage::{Shortfall, name_needed_devices};
 use super::manifest::Manifest;
 use super::space::{Balances, advise_storage};
-use super::status::{Advice, Coverage, EmptiestHour, NeededSleepers, ReadinessReport, SpaceStatus, Verdict};
+use super::status::{
+    Advice, Coverage, EmptiestHour, NeededSleepers, ReadinessReport, RestorePolicy, SpaceStatus, Verdict,
+};
+use super::verification::VerificationEstimate;
 use crate::link::costs::LinkCosts;
 use crate::membership::presence::{DeviceRecord, Presence};
 
@@ -80,7 +82,8 @@ impl StripeCoverage {
         Self { present, confirmed, margin: i32::MAX, blocked_count: 0, shortfalls: VecDeque::new() }
     }
 
-    fn add_stripe(&mut self, stripe: &Stripe) {
+    /// Returns the margin of `stripe`.
+    fn add_stripe(&mut self, stripe: &Stripe) -> i32 {
         let margin = stripe.compute_margin(|holder| self.confirmed.contains(&holder));
         self.margin = self.margin.min(margin);
         let holders = stripe.locations.iter().map(|location| location.holder);
@@ -94,6 +97,7 @@ impl StripeCoverage {
             }
             self.shortfalls.push_back(shortfall);
         }
+        margin
     }
 }
 
@@ -103,6 +107,7 @@ pub(super) struct ReadinessEvaluation {
     /// With the time since that hour.
     emptiest_hour: Option<(Duration, StripeCoverage)>,
     pull_airtime: Duration,
+    verification: VerificationEstimate,
     unread_attachments: Vec<Hash>,
 }
 
@@ -110,8 +115,10 @@ impl ReadinessEvaluation {
     pub fn start(context: &Context, manifest: &Manifest, online: impl IntoIterator<Item = HolderId>) -> Self {
         let is_awake = |holder: &HolderId| context.presence.get_device(*holder).is_some_and(DeviceRecord::is_awake);
         let emptiest_hour = context.presence.list_past_attendance().min_by_key(|(age, holders)| (holders.len(), *age));
+        let now = StripeCoverage::new(context, online.into_iter().filter(is_awake).collect());
         Self {
-            now: StripeCoverage::new(context, online.into_iter().filter(is_awake).collect()),
+            verification: VerificationEstimate::new(context.presence, &now.confirmed),
+            now,
             emptiest_hour: emptiest_hour
                 .map(|(age, holders)| (age, StripeCoverage::new(context, holders.into_iter().collect()))),
             pull_airtime: Duration::ZERO,
@@ -123,29 +130,41 @@ impl ReadinessEvaluation {
     pub fn read_next_slice(&mut self, context: &Context, manifest: &Manifest) -> bool {
         let start = self.unread_attachments.len().saturating_sub(context.config.slice_stripe_count);
         let hashes = self.unread_attachments.split_off(start);
-        hashes.iter().filter_map(|&hash| manifest.get_stripe(hash)).for_each(|stripe| self.add_stripe(context, stripe));
+        hashes
+            .iter()
+            .filter_map(|&hash| manifest.get_stripe(hash))
+            .for_each(|stripe| self.add_stripe(context, stripe, true));
         !hashes.is_empty()
     }
 
     /// Reads the other stripes last, because merges replace them while the slices are read.
     pub fn finish(mut self, context: &Context, manifest: &Manifest) -> ReadinessReport {
-        manifest.iter_unsliced_stripes(context.config).for_each(|stripe| self.add_stripe(context, stripe));
+        let segments = manifest.segments.iter().filter(|_| !manifest.has_sliced_attachments(context.config));
+        let attachments = FxHashSet::from_iter(segments.flat_map(|segment| segment.split_stripes().1));
+        for stripe in manifest.iter_unsliced_stripes(context.config) {
+            self.add_stripe(context, stripe, attachments.contains(&stripe.hash()));
+        }
         create_report(context, manifest, self)
     }
 
-    fn add_stripe(&mut self, context: &Context, stripe: &Stripe) {
-        self.now.add_stripe(stripe);
+    fn add_stripe(&mut self, context: &Context, stripe: &Stripe, is_attachment: bool) {
+        let margin = self.now.add_stripe(stripe);
         if let Some((_, coverage)) = &mut self.emptiest_hour {
             coverage.add_stripe(stripe);
         }
-        self.pull_airtime +=
-            estimate_pull_airtime(&context.link.costs, stripe, |holder| self.now.present.contains(&holder));
+        let airtime = estimate_pull_airtime(&context.link.costs, stripe, |holder| self.now.present.contains(&holder));
+        self.pull_airtime += airtime;
+        if is_attachment {
+            self.verification.add_attachment(stripe, margin, airtime);
+        }
     }
 }
 
 fn create_report(context: &Context, manifest: &Manifest, evaluation: ReadinessEvaluation) -> ReadinessReport {
     let presence = &*context.presence;
-    let rebuild_time = estimate_rebuild_time(&context.link.costs, evaluation.pull_airtime, &evaluation.now.present);
+    let estimate_time = |airtime| estimate_rebuild_time(&context.link.costs, airtime, &evaluation.now.present);
+    let full_time = estimate_time(evaluation.pull_airtime);
+    let records_time = estimate_time(evaluation.verification.reduce_pull_time(evaluation.pull_airtime));
     let (now, shortfalls) = evaluate_coverage(presence, &context.state.quorum_needs, evaluation.now);
     let needed_sleepers = find_needed_sleepers(context, shortfalls, now.device_count);
     let sleeper_wait_seconds = needed_sleepers.and_then(|sleepers| sleepers.wait_seconds);
@@ -173,7 +192,16 @@ fn create_report(context: &Context, manifest: &Manifest, evaluation: ReadinessEv
     }
     advice.extend(context.state.is_salvaging.then_some(Advice::AwaitSalvage));
     advice.extend(list_storage_advice(&balances, context.state.space));
-    let expected_rebuild_seconds = rebuild_time.as_secs() + sleeper_wait_seconds.unwrap_or(0);
+    let [full_rebuild_seconds, records_rebuild_seconds] =
+        [full_time, records_time].map(|time| time.as_secs() + sleeper_wait_seconds.unwrap_or(0));
+    let expected_rebuild_seconds = match manifest.restore_policy {
+        RestorePolicy::Full => full_rebuild_seconds,
+        RestorePolicy::Records => {
+            let extra_seconds = full_rebuild_seconds.saturating_sub(records_rebuild_seconds);
+            let attachment_bytes = manifest.sum_attachment_bytes(&manifest.segments).max(1);
+            records_rebuild_seconds + extra_seconds * manifest.sum_undigested_bytes() / attachment_bytes
+        }
+    };
     ReadinessReport {
         verdict: match (now.margin, advice.is_empty()) {
             (..0, _) => Verdict::Blocked,
@@ -184,10 +212,13 @@ fn create_report(context: &Context, manifest: &Manifest, evaluation: ReadinessEv
         emptiest_hour,
         needed_sleepers,
         expected_rebuild_seconds,
+        restore_policy: manifest.restore_policy,
+        full_rebuild_seconds,
+        records_rebuild_seconds,
         deferrable_seconds: estimate_deferrable_seconds(
             context,
             manifest,
-            expected_rebuild_seconds,
+            full_rebuild_seconds,
             redundancy.stored_bytes,
         ),
         stable_device_count,
@@ -232,7 +263,8 @@ fn estimate_deferrable_seconds(
 ) -> Option<u64> {
     const MIN_SECONDS: u64 = 120;
     let seconds = (rebuild_seconds * manifest.sum_attachment_bytes(&manifest.segments)).checked_div(stored_bytes)?;
-    (seconds >= MIN_SECONDS && context.config.restore_policy == RestorePolicy::Full).then_some(seconds)
+    let pulls_attachments = manifest.restore_policy == RestorePolicy::Full && !context.config.defers_attachments;
+    (seconds >= MIN_SECONDS && pulls_attachments).then_some(seconds)
 }
 
 fn list_storage_advice(balances: &Balances, space: Option<SpaceStatus>) -> Vec<Advice> {

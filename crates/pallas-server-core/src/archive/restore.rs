@@ -1,5 +1,7 @@
 //! Rule S7: fetch the manifest, then each stripe that the local disk lacks, and verify all of them.
 //!
+//! Under [`RestorePolicy::Records`], it leaves the attachments on the devices that those verify in place (rule S11).
+//!
 //! Every stripe moves through pulling, decoding and ingestion on its own, so the three overlap. The driver writes a
 //! decoded stripe to disk, so slow ingestion neither idles the link nor fills the memory.
 
@@ -12,17 +14,18 @@ use pallas_codec::entry::WritePosition;
 use pallas_codec::hash::Hash;
 use pallas_codec::versioned::DecodeError;
 use pallas_wire::quorum::FAULT_BOUND;
+use pallas_wire::simulation::RareState;
 use pallas_wire::stripe::Stripe;
 use pallas_wire::time::Instant;
 
-use super::config::RestorePolicy;
 use super::context::Context;
 use super::coverage::{Shortfall, StripeShortfalls, name_needed_devices};
 use super::effect::{JobId, LocalInventory, Work, WorkError, WorkOutput, Workspace};
-use super::manifest::{Manifest, Page};
+use super::manifest::{HolderDigests, Manifest, Page};
 use super::progress::ProgressMeter;
 use super::pull::{Fetch, FetchReason, Priority, StripeFetcher};
-use super::status::RestoreStatus;
+use super::status::{RestorePolicy, RestoreStatus};
+use super::verification::InPlaceVerifier;
 use crate::membership::presence::Presence;
 
 const MAX_NAMED_STRIPES: usize = 8;
@@ -33,6 +36,9 @@ const STRIPES_PER_DICTIONARY_STRIPE: usize = 8;
 const SMALL_SEGMENT_STRIPE_COUNT: usize = 20;
 /// After those stripes, but before the others, because the status predicts nothing until the whole manifest is read.
 const ATTACHMENT_SUBPAGE_RANK: usize = usize::MAX / 2;
+/// Attachments that cannot be verified in place are pulled once fewer stripes than this keep the link busy. Until then,
+/// further holders may connect.
+const MIN_BUSY_STRIPE_COUNT: usize = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum StripeKind {
@@ -94,9 +100,14 @@ pub(super) struct Restore {
     phase: Phase,
     root: Option<Arc<Stripe>>,
     pub local: LocalInventory,
-    pub policy: RestorePolicy,
-    /// The stripes that `policy` leaves on the devices until the server serves, in the order of the manifest.
+    /// Whether the site's policy and the server's configuration may leave attachments on the devices.
+    pub may_leave_attachments: bool,
+    /// The stripes that stay on the devices until the server serves, in the order of the manifest. Until the restore is
+    /// complete, it includes `pulled_attachments`.
     pub remote_stripes: Vec<Hash>,
+    pub verifier: InPlaceVerifier,
+    /// The stripes that `verifier` has left to a pull.
+    pulled_attachments: BTreeSet<Hash>,
     unverified: BTreeMap<Hash, UnverifiedStripe>,
     /// The stripes whose local file was damaged or unreadable.
     rejected_stripes: BTreeSet<Hash>,
@@ -121,12 +132,10 @@ impl Restore {
         Self {
             job,
             manifest: Manifest::default(),
-            policy: if purpose == RestorePurpose::Rebuild {
-                context.config.restore_policy
-            } else {
-                RestorePolicy::Full
-            },
+            may_leave_attachments: purpose == RestorePurpose::Rebuild,
             remote_stripes: Vec::new(),
+            verifier: InPlaceVerifier::default(),
+            pulled_attachments: BTreeSet::new(),
             purpose,
             workspace,
             phase: Phase::Listing,
@@ -149,7 +158,7 @@ impl Restore {
 
     /// Returns whether the restore cannot fetch anything more until other devices connect.
     pub fn is_blocked(&self, fetcher: &StripeFetcher) -> bool {
-        self.phase == Phase::Fetching && fetcher.get_fetch(self.job).is_blocked()
+        self.phase == Phase::Fetching && self.verifier.is_settled() && fetcher.get_fetch(self.job).is_blocked()
     }
 
     pub fn started_at(&self) -> Instant {
@@ -242,15 +251,56 @@ impl Restore {
         }
     }
 
+    /// Continues the verification in place, and pulls the attachments for which that fails.
+    pub fn verify_attachments(&mut self, context: &mut Context) {
+        if self.phase != Phase::Fetching || !self.verifier.has_unfinished_pages() {
+            return;
+        }
+        let blocked_count = context.state.fetcher.get_fetch(self.job).blocked_count();
+        // A request covers many pages, so the first waits for the last page that can arrive.
+        if !self.is_manifest_read() && self.unverified.len() > blocked_count {
+            return;
+        }
+        let verified = self.verifier.run_due_work(context, &self.manifest, |hash| !self.unverified.contains_key(&hash));
+        if !verified.is_empty() {
+            RareState::AttachmentVerifiedInPlace.record();
+            self.cancel_pulls(context, verified);
+            if !self.verifier.has_unfinished_pages() {
+                tracing::info!(elapsed = ?(context.now - self.started_at), "verified the attachments in place");
+            }
+        }
+        if self.unverified.len() < blocked_count + MIN_BUSY_STRIPE_COUNT {
+            for stripe in self.verifier.take_unverifiable_stripes() {
+                RareState::UnverifiableAttachmentPulled.record();
+                self.pulled_attachments.insert(stripe.hash());
+                self.acquire_stripe(context, stripe, StripeKind::Data, None);
+            }
+        }
+        self.install_if_verified(context);
+    }
+
+    /// Stops pulling those of the attachments that are `verified` in place and have not arrived.
+    fn cancel_pulls(&mut self, context: &mut Context, verified: Vec<Hash>) {
+        let pulled = BTreeSet::from_iter(verified.into_iter().filter(|hash| self.pulled_attachments.contains(hash)));
+        for hash in context.state.fetcher.withdraw_stripes(self.job, &pulled) {
+            self.pulled_attachments.remove(&hash);
+            self.total_bytes -= self.unverified.remove(&hash).map_or(0, |entry| u64::from(entry.stripe.content.size));
+        }
+    }
+
     fn install_if_verified(&mut self, context: &mut Context) {
         if self.phase == Phase::Fetching
+            && self.verifier.is_settled()
             && self.unverified.values().all(|unverified| unverified.kind == StripeKind::Presence)
         {
             if matches!(self.purpose, RestorePurpose::Prefetch { .. } | RestorePurpose::Salvage { .. }) {
                 self.phase = Phase::Complete;
             } else {
                 self.phase = Phase::Installing;
-                context.start_work(self.job, self.workspace, Work::InstallSegments(self.manifest.list_segments()));
+                self.remote_stripes.retain(|hash| !self.pulled_attachments.contains(hash));
+                let create_work =
+                    if self.remote_stripes.is_empty() { Work::InstallSegments } else { Work::InstallPartialSegments };
+                context.start_work(self.job, self.workspace, create_work(self.manifest.list_segments()));
             }
         }
     }
@@ -279,7 +329,7 @@ impl Restore {
     pub fn list_shortfalls(&self, fetcher: &StripeFetcher, presence: &Presence) -> StripeShortfalls {
         StripeShortfalls {
             shortfalls: self.find_blocked_stripes(fetcher, presence).into_values().collect(),
-            is_complete: self.is_manifest_read(),
+            is_complete: self.is_manifest_read() && self.verifier.is_settled(),
         }
     }
 
@@ -421,12 +471,27 @@ impl Restore {
         for subpage in page.attachment_subpages {
             self.acquire_stripe(context, subpage, StripeKind::Page, Some(ATTACHMENT_SUBPAGE_RANK));
         }
-        for stripe in page.attachments {
-            match self.policy {
-                RestorePolicy::Full => self.acquire_stripe(context, stripe, StripeKind::Data, None),
-                RestorePolicy::DeferAttachments => self.remote_stripes.push(stripe.hash()),
-            }
-        }
+        self.acquire_attachments(context, page.attachments, page.digests.as_ref());
         Ok(())
+    }
+
+    fn acquire_attachments(
+        &mut self,
+        context: &mut Context,
+        stripes: Vec<Arc<Stripe>>,
+        digests: Option<&HolderDigests>,
+    ) {
+        let digests = digests.filter(|_| self.manifest.restore_policy == RestorePolicy::Records);
+        if !self.may_leave_attachments || digests.is_none() && !context.config.defers_attachments {
+            return stripes.into_iter().for_each(|stripe| self.acquire_stripe(context, stripe, StripeKind::Data, None));
+        }
+        self.remote_stripes.extend(stripes.iter().map(|stripe| stripe.hash()));
+        // Devices compute digests only for a server with an epoch.
+        if let Some(digests) = digests
+            && self.purpose == RestorePurpose::Rebuild
+            && !context.config.defers_attachments
+        {
+            self.verifier.add_page(context.now, stripes, digests);
+        }
     }
 }

@@ -31,6 +31,8 @@ pub trait WorkspaceIo {
     fn write_fragment(&mut self, id: FragmentId, fragment: Bytes) -> WorkResult<()>;
     fn retain_stripes(&mut self, hashes: BTreeSet<Hash>) -> WorkResult<()>;
     fn ingest_stripe(&mut self, hash: Hash, stripe: &[u8]) -> WorkResult<()>;
+    /// See [`Work::InstallPartialSegments`].
+    fn allow_pending_attachments(&mut self);
     fn install_segments(&mut self, listings: &[SegmentListing]) -> WorkResult<()>;
     /// Returns [`WorkOutput::Built`].
     fn build_segment(&mut self, positions: RangeInclusive<WritePosition>, max_block_bytes: u64) -> WorkResult;
@@ -62,6 +64,10 @@ pub fn run_work(io: &mut impl WorkspaceIo, keyring: &Keyring, work: Work) -> Wor
         }
         Work::VerifyStripe(hash) => read_verified_stripe(io, hash).map(|_| WorkOutput::Verified(hash)),
         Work::InstallSegments(listings) => io.install_segments(&listings).map(|()| WorkOutput::Done),
+        Work::InstallPartialSegments(listings) => {
+            io.allow_pending_attachments();
+            run_work(io, keyring, Work::InstallSegments(listings))
+        }
         Work::BuildSegment { positions, max_block_bytes } => io.build_segment(positions, max_block_bytes),
         Work::SurveyErasures { after, seed } => Ok(WorkOutput::Surveyed(io.survey_erasures(after, seed)?.into())),
         Work::RewriteSegment { positions, values, max_bytes } => io.rewrite_segment(positions, &values, max_bytes),

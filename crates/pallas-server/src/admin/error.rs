@@ -61,6 +61,8 @@ pub enum AdminError {
          could apply them; bring back the devices that still exist, run `pallas restore close`, and repeat the import"
     )]
     OpenBranch,
+    #[error("the restore policy is not stored yet; see `pallas status` for the cause, and repeat the command")]
+    RestorePolicyTimeout,
 }
 
 fn format_state(state: ServerState) -> String {

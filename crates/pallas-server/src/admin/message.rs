@@ -46,6 +46,7 @@ pub(super) enum AdminRequest {
     AdoptBranches(super::AdoptionOptions),
     CloseBranches,
     RequireClosedBranches,
+    SetRestorePolicy(pallas_wire::status::archive::RestorePolicy),
 }
 
 /// Writes the length of the encoded `message` as 4 little-endian bytes, then the encoding.

@@ -21,6 +21,7 @@ use super::local_salvage::LocalSalvage;
 use super::message::{AdminRequest, read_message, write_message};
 use super::reads::StoreReader;
 use super::record_history::{compare_changes, is_value_logged, list_fingerprints, read_values, summarize_records};
+use super::restore_policy::set_restore_policy;
 use super::revocation;
 use super::serving::ServingServer;
 use super::socket::bind_socket;
@@ -108,6 +109,9 @@ impl AdminService {
                 }
                 AdminRequest::RaiseFormatLevel => {
                     send_response(stream, self.runtime.block_on(raise_format_level(&self.server)))
+                }
+                AdminRequest::SetRestorePolicy(policy) => {
+                    send_response(stream, set_restore_policy(&self.archive, &self.server, &self.runtime, policy))
                 }
                 AdminRequest::StageWrites(writes) => {
                     let result = self.branches.check_import(&writes).inspect_err(|_| bulk_load = None);

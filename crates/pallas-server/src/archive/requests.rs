@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::mpsc;
 
 use pallas_codec::entry::WritePosition;
-use pallas_server_core::archive::status::{DrillReport, ReadinessReport};
+use pallas_server_core::archive::status::{DrillReport, ReadinessReport, RestorePolicy};
 use pallas_server_core::archive::{AdminError, AdminReply, AdminRequest, ArchiveEvent, ErasureProgress, RequestId};
 
 use super::ArchiveExecutor;
@@ -52,6 +52,11 @@ impl ArchiveExecutor {
             AdminReply::Readiness(report) => Ok(*report),
             reply => unreachable!("CheckReadiness was answered with {reply:?}"),
         }
+    }
+
+    /// Returns before the manifest with `policy` is committed.
+    pub fn publish_restore_policy(&self, policy: RestorePolicy) -> AdminResult<()> {
+        self.send_request(self.allocate_request_id(), AdminRequest::SetRestorePolicy(policy)).map(drop)
     }
 
     pub fn run_drill(&self) -> AdminResult<DrillReport> {

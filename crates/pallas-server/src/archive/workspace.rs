@@ -96,6 +96,10 @@ impl WorkspaceIo for DiskWorkspace {
         Ok(())
     }
 
+    fn allow_pending_attachments(&mut self) {
+        self.store.allow_pending_attachments();
+    }
+
     fn install_segments(&mut self, listings: &[SegmentListing]) -> WorkResult<()> {
         Ok(self.store.install_segments(listings)?)
     }

@@ -8,7 +8,6 @@ use pallas_net::document::DocumentError;
 use pallas_net::files::is_disk_full;
 use pallas_net::{DataDirectory, DataDirectoryError};
 use pallas_server_core::Event;
-use pallas_server_core::archive::RestorePolicy;
 
 use super::{CompletionSender, DIRECTORY_FORMAT_VERSION, ServerOptions};
 use crate::archive::ArchiveExecutor;
@@ -52,9 +51,6 @@ impl ServerStorage {
         let (keyring, seed_directory) = (&options.credential.create_keyring()?, &options.seed_directory);
         let directory = DataDirectory::open(&options.data_directory, &options.credential, DIRECTORY_FORMAT_VERSION)?;
         let store = Arc::new(RecordStore::open(directory.join("records"), keyring)?);
-        if options.archive.restore_policy != RestorePolicy::Full {
-            store.allow_pending_attachments();
-        }
         let (copy_sender, archive_sender) = (sender.clone(), sender.clone());
         let copy =
             CopyWriter::start(directory.path(), seed_directory.clone(), keyring, move |event| copy_sender.send(event))?;

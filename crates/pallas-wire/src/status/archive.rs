@@ -5,8 +5,28 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+/// What a spare must have on its disk before it serves (rules S7 and S11).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, strum::Display, strum::EnumString)]
+#[serde(rename_all = "kebab-case")]
+#[strum(serialize_all = "kebab-case")]
+pub enum RestorePolicy {
+    /// Every stripe.
+    #[default]
+    Full,
+    /// The stripes of records, and those of attachments that the devices cannot verify in place. That saves about 3
+    /// minutes for each GB of attachments. It is off because an attachment answers `restoring` if its holders leave
+    /// before it is copied. Turn it on when `pallas check` advises it. See journal/verification-in-place.md.
+    Records,
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ArchiveStatus {
+    /// `None` until the root of the manifest has been read.
+    #[serde(default)]
+    pub restore_policy: Option<RestorePolicy>,
+    /// The size of the attachments that have no digests yet, so that every policy pulls them first.
+    #[serde(default)]
+    pub undigested_bytes: u64,
     /// The size of the sealed history before erasure coding.
     pub stored_bytes: u64,
     pub segment_count: usize,
@@ -209,8 +229,16 @@ pub struct ReadinessReport {
     /// Present if the awake devices cannot rebuild the site, but could with phones that were online recently.
     #[serde(default)]
     pub needed_sleepers: Option<NeededSleepers>,
-    /// Includes the wait for sleepers, as far as their wake-ups are known.
+    /// Under `restore_policy`. Includes the wait for sleepers, as far as their wake-ups are known.
     pub expected_rebuild_seconds: u64,
+    #[serde(default)]
+    pub restore_policy: RestorePolicy,
+    /// The same time under [`RestorePolicy::Full`].
+    #[serde(default)]
+    pub full_rebuild_seconds: u64,
+    /// The same under [`RestorePolicy::Records`], once all attachments have digests.
+    #[serde(default)]
+    pub records_rebuild_seconds: u64,
     /// What `--defer-attachments` would take off that, if it is minutes. It has no effect on the verdict.
     pub deferrable_seconds: Option<u64>,
     pub stable_device_count: usize,
@@ -223,6 +251,15 @@ pub struct ReadinessReport {
     /// The ratio of fragment bytes to stored bytes that this capacity allows.
     pub expansion: f64,
     pub advice: Vec<Advice>,
+}
+
+impl ReadinessReport {
+    /// Returns whether a rebuild takes over 5 minutes, of which [`RestorePolicy::Records`] would save at least one.
+    pub fn advises_records_policy(&self) -> bool {
+        self.restore_policy == RestorePolicy::Full
+            && self.full_rebuild_seconds > 300
+            && self.records_rebuild_seconds + 60 <= self.full_rebuild_seconds
+    }
 }
 
 /// An action that would make the site safer. `Display` gives it in plain words.

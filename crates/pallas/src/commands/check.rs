@@ -100,10 +100,10 @@ fn print_readiness(CheckReport { readiness: report, refused_devices }: &CheckRep
         }
         None => println!("Emptiest hour  unknown until the site has run for two hours"),
     }
-    println!(
-        "Rebuild time   about {}",
-        humantime::format_duration(Duration::from_secs(report.expected_rebuild_seconds))
-    );
+    let format_seconds = |seconds| humantime::format_duration(Duration::from_secs(seconds));
+    println!("Rebuild time   about {}", format_seconds(report.expected_rebuild_seconds));
+    let [full, records] = [report.full_rebuild_seconds, report.records_rebuild_seconds].map(format_seconds);
+    println!("Restore policy {} (full: about {full}; records: about {records})", report.restore_policy);
     println!("Spare release  {} or later", report.min_spare_release);
     println!("Stable devices {}", report.stable_device_count);
     let [stored, capacity] = [report.stored_bytes, report.capacity_bytes].map(|size| ByteSize(size).display().si());
@@ -113,10 +113,11 @@ fn print_readiness(CheckReport { readiness: report, refused_devices }: &CheckRep
     if !refused_devices.is_empty() {
         println!("\nUpgrade these devices, which are too old to take part: {}.", refused_devices.join(", "));
     }
-    if let Some(seconds) = report.deferrable_seconds {
+    if report.advises_records_policy() {
         println!(
-            "\nWith `pallas serve --defer-attachments`, a spare would serve records about {} minutes sooner.",
-            seconds / 60
+            "\nWith `pallas site set restore-policy records`, a spare would serve about {} min sooner, and copy the \
+             attachments afterwards.",
+            (report.full_rebuild_seconds - report.records_rebuild_seconds) / 60
         );
     }
 }

@@ -16,6 +16,7 @@ mod revocation_target;
 mod revoke;
 mod serve;
 mod site;
+mod site_settings;
 mod status;
 mod upgrade;
 

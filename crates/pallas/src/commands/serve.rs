@@ -7,7 +7,7 @@ use bytesize::ByteSize;
 use clap::Args;
 use pallas_net::Credential;
 use pallas_server::runtime::{ServerOptions, run_server};
-use pallas_server_core::archive::{ArchiveConfig, RestorePolicy};
+use pallas_server_core::archive::ArchiveConfig;
 use pallas_server_core::merge_policy::MergePolicy;
 use pallas_wire::identity::Role;
 
@@ -31,7 +31,7 @@ pub struct ServeCommand {
     /// Keep a current backup in this directory, such as one on a USB disk. Its parent must exist
     #[arg(long, value_name = "DIR", value_parser = super::backup::create_directory_parser())]
     backup_dir: Option<PathBuf>,
-    /// During a rebuild, serve records before attachments are restored. Those answer `restoring` until then
+    /// During a rebuild, serve records before attachments are copied or verified. Those may answer `restoring`
     #[arg(long)]
     defer_attachments: bool,
     /// TCP address of the status interface
@@ -74,7 +74,7 @@ impl ServeCommand {
     pub fn run(self) -> anyhow::Result<()> {
         let mut archive = ArchiveConfig {
             merge_policy: self.merge_policy,
-            restore_policy: if self.defer_attachments { RestorePolicy::DeferAttachments } else { RestorePolicy::Full },
+            defers_attachments: self.defer_attachments,
             ..ArchiveConfig::default()
         };
         if let Some(interval) = self.seal_interval {

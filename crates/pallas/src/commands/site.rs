@@ -1,10 +1,11 @@
-//! `pallas site`: creating a site, starting its history and raising its format level.
+//! `pallas site`: creating a site, starting its history, raising its format level and changing its settings.
 
 use std::path::PathBuf;
 
 use clap::Subcommand;
 use pallas_net::fleet::FleetDirectory;
 
+use super::site_settings::SiteSetting;
 use super::upgrade::UpgradeArguments;
 
 #[derive(Subcommand, Debug)]
@@ -28,12 +29,16 @@ pub enum SiteCommand {
     },
     /// Let a running site use the storage formats of this release, which older spares cannot rebuild
     Upgrade(UpgradeArguments),
+    /// Change a setting of a running site. The devices store it, so every spare follows it
+    #[command(subcommand)]
+    Set(SiteSetting),
 }
 
 impl SiteCommand {
     pub fn run(self) -> anyhow::Result<()> {
         match self {
             Self::Upgrade(arguments) => arguments.run(),
+            Self::Set(setting) => setting.run(),
             Self::Init { credential, data_dir } => {
                 pallas_server::runtime::initialize_site(&credential, &data_dir)?;
                 println!(

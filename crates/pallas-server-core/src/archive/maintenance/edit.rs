@@ -8,6 +8,7 @@ use pallas_codec::entry::WritePosition;
 use pallas_codec::hash::Hash;
 use pallas_wire::ids::LogPoint;
 use pallas_wire::simulation::RareState;
+use pallas_wire::status::archive::RestorePolicy;
 use pallas_wire::stripe::{FragmentLocation, Stripe};
 
 use crate::archive::manifest::{Manifest, Segment};
@@ -35,6 +36,7 @@ pub(super) enum Edit {
     RemoveAttachments(BTreeSet<Hash>),
     /// Writes the pages of a segment again that are too large for the format level, or lack digests.
     RewritePages(RangeInclusive<WritePosition>),
+    SetRestorePolicy(RestorePolicy),
     /// Leaves it to the caller to invalidate the pages that list the stripe, because that reads all segments.
     Relocate {
         hash: Hash,
@@ -59,7 +61,11 @@ impl Edit {
             Self::Append { placed, .. } | Self::Stage(placed) => {
                 placed.new_stripes.iter().map(|stripe| Stripe::clone(stripe)).collect()
             }
-            Self::Promote(_) | Self::Unstage(_) | Self::RemoveAttachments(_) | Self::RewritePages(_) => Vec::new(),
+            Self::Promote(_)
+            | Self::Unstage(_)
+            | Self::RemoveAttachments(_)
+            | Self::RewritePages(_)
+            | Self::SetRestorePolicy(_) => Vec::new(),
             Self::Relocate { hash, data_count, added, .. } => {
                 Vec::from_iter(manifest.get_stripe(*hash).map(|listed| Stripe {
                     content: listed.content,
@@ -101,6 +107,10 @@ impl Edit {
             Self::RewritePages(positions) => {
                 let segment = manifest.segments.iter_mut().find(|segment| segment.positions == *positions);
                 segment.map(|segment| segment.page = None).is_some()
+            }
+            Self::SetRestorePolicy(policy) => {
+                manifest.restore_policy = *policy;
+                true
             }
             Self::Relocate { hash, data_count, added, removed } => {
                 let Some(listed) = manifest.get_stripe(*hash).filter(|listed| listed.data_count == *data_count) else {

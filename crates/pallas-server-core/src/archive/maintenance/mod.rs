@@ -29,6 +29,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use pallas_codec::entry::WritePosition;
+use pallas_wire::compatibility::FormatLevel;
 use pallas_wire::holder_message::HolderResponse;
 use pallas_wire::ids::Epoch;
 use pallas_wire::stripe::{ArchiveRoot, HolderId, Stripe};
@@ -54,14 +55,14 @@ use self::rewriting::Rewriter;
 use self::sealing::Sealer;
 use self::stripe_states::{StripeState, StripeStates};
 use super::context::Context;
-use super::effect::{AdminError, AdminRequest, JobId, RequestId, WorkError, WorkOutput};
+use super::effect::{AdminError, AdminReply, AdminRequest, JobId, RequestId, WorkError, WorkOutput};
 use super::manifest::{Manifest, Segment};
 use super::placement::{PlacementOutcome, Placer, Planner, Redundancy};
 use super::pull::StripeFetcher;
 use super::restore::Restore;
 use super::space::SpaceUse;
 use super::space::get_safe_holder_count;
-use super::status::{ArchiveStatus, JobKind, SpaceStatus};
+use super::status::{ArchiveStatus, JobKind, RestorePolicy, SpaceStatus};
 use crate::membership::presence::Presence;
 
 const NO_SPACE_CAUSE: &str = "too few devices with free space are online";
@@ -104,6 +105,7 @@ impl Maintenance {
     pub fn start(context: &mut Context, epoch: Epoch, root: ArchiveRoot, restore: Restore) -> Self {
         let mut auditor = Auditor::new(context, epoch, &restore.manifest);
         auditor.confirm_faulty_holders(context, restore.job);
+        restore.verifier.faulty_holders.iter().for_each(|&holder| auditor.require_confirmation(context, holder));
         context.state.fetcher.end_fetch(restore.job);
         let unread_page = restore.manifest.presence_page.filter(|_| !restore.has_statistics());
         let mut publisher = Publisher::default();
@@ -176,6 +178,13 @@ impl Maintenance {
                 self.rewriter.schedule_survey(context.now);
             }
             AdminRequest::CheckReadiness => self.readiness.request_check(context, &self.manifest, request),
+            AdminRequest::SetRestorePolicy(policy) => {
+                if policy != RestorePolicy::Full && context.state.format_level < FormatLevel::V0_5 {
+                    return Err(AdminError::PolicyNeedsUpgrade);
+                }
+                self.publisher.queue_edits(None, vec![Edit::SetRestorePolicy(policy)]);
+                context.send_reply(request, Ok(AdminReply::Queued));
+            }
             AdminRequest::RunDrill if self.stripe_states.count_remote_stripes() > 0 => {
                 return Err(AdminError::RestoringAttachments);
             }
@@ -260,6 +269,7 @@ impl Maintenance {
             }
             HolderResponse::Deleted { .. } => self.garbage.on_deleted(holder),
             HolderResponse::Capacity { .. } | HolderResponse::Padding(_) => {}
+            HolderResponse::DigestsStarted { .. } | HolderResponse::Digests { .. } => {}
         }
     }
 

@@ -22,7 +22,7 @@ const READ_AHEAD_STRIPES: usize = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(in crate::archive) enum StripeState {
-    /// The [`crate::archive::RestorePolicy`] let the server serve without it, and it is not yet verified and ingested.
+    /// The server has begun to serve without it, and it is not yet verified and ingested.
     /// `index` is its rank in the order of the manifest.
     Remote {
         index: usize,

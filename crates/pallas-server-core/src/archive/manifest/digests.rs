@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use pallas_codec::hash::Hash;
+use pallas_wire::holder_message::compute_fragment_digest;
 use pallas_wire::stripe::HolderId;
 
 /// For each holder, the XOR of the first 8 bytes of the BLAKE3 hash of each of its fragments, tag included.
@@ -19,8 +19,7 @@ impl HolderDigests {
 
     /// Adds `fragment` to the digest of `holder`, or removes it if the digest includes it.
     pub fn toggle_fragment(&mut self, holder: HolderId, fragment: &[u8]) {
-        let prefix = *Hash::compute(fragment).0.first_chunk().expect("a hash is longer than a digest");
-        self.extend([(holder, u64::from_le_bytes(prefix))]);
+        self.extend([(holder, compute_fragment_digest(fragment))]);
     }
 
     /// Toggles every fragment that `other` includes.

@@ -17,6 +17,7 @@ use std::sync::Arc;
 use pallas_codec::entry::WritePosition;
 use pallas_codec::hash::Hash;
 use pallas_codec::versioned::{DecodeError, Format};
+use pallas_wire::status::archive::RestorePolicy;
 use pallas_wire::stripe::{FragmentId, FragmentLocation, HolderId, Stripe};
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
@@ -27,7 +28,10 @@ pub(super) use self::pagination::Pagination;
 use super::config::ArchiveConfig;
 use super::effect::SegmentListing;
 
-const ROOT_FORMAT: Format = Format::new("manifest root", 1);
+/// A [`RootRecord`] and a [`RestorePolicy`], from level 5.
+const ROOT_FORMAT: Format = Format::new("manifest root", 2);
+/// Only the [`RootRecord`]. It is written for the default policy.
+const PLAIN_ROOT_FORMAT: Format = Format::new("manifest root", 1);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Segment {
@@ -120,6 +124,7 @@ pub struct Manifest {
     pub segments: Vec<Segment>,
     /// Results of merges that replace their inputs once they are placed as widely. A new epoch abandons them.
     pub staged_segments: Vec<Segment>,
+    pub restore_policy: RestorePolicy,
     pub(super) presence_page: Option<Hash>,
     pub(super) root: Option<Hash>,
     /// Every listed stripe (rule D2), those of the manifest included.
@@ -131,8 +136,13 @@ pub struct Manifest {
 impl Manifest {
     /// Decodes the root. The segments have no stripes until [`Self::load_page`] has been called for their pages.
     pub fn decode_root(root: Arc<Stripe>, payload: &[u8]) -> Result<Self, DecodeError> {
-        let RootRecord { segments, presence_page, pages } = ROOT_FORMAT.decode(payload)?;
-        let mut manifest = Self { segments, presence_page, root: Some(root.hash()), ..Self::default() };
+        let (RootRecord { segments, presence_page, pages }, restore_policy) =
+            if ROOT_FORMAT.split_version(payload)?.0 == ROOT_FORMAT.version {
+                ROOT_FORMAT.decode(payload)?
+            } else {
+                (PLAIN_ROOT_FORMAT.decode(payload)?, RestorePolicy::default())
+            };
+        let mut manifest = Self { segments, restore_policy, presence_page, root: Some(root.hash()), ..Self::default() };
         pages.into_iter().chain([root]).for_each(|stripe| manifest.insert_stripe(stripe));
         Ok(manifest)
     }
@@ -185,11 +195,32 @@ impl Manifest {
     }
 
     pub(super) fn encode_root(&self) -> Vec<u8> {
-        ROOT_FORMAT.encode(&RootRecord {
+        let record = RootRecord {
             segments: self.segments.clone(),
             presence_page: self.presence_page,
             pages: self.iter_root_pages().cloned().collect(),
-        })
+        };
+        if self.restore_policy == RestorePolicy::default() {
+            return PLAIN_ROOT_FORMAT.encode(&record);
+        }
+        ROOT_FORMAT.encode(&(record, self.restore_policy))
+    }
+
+    /// Returns the number of leading bytes that distinguish `hash` from every other listed stripe.
+    pub(super) fn measure_unique_prefix(&self, hash: Hash) -> usize {
+        let neighbors = [
+            self.stripes.range(..hash).next_back(),
+            self.stripes.range((Bound::Excluded(hash), Bound::Unbounded)).next(),
+        ];
+        let count_shared_bytes =
+            |other: &Hash| other.0.iter().zip(&hash.0).take_while(|(left, right)| left == right).count();
+        1 + neighbors.into_iter().flatten().map(|(other, _)| count_shared_bytes(other)).max().unwrap_or(0)
+    }
+
+    /// Returns the size of the attachments whose pages have no digests.
+    pub(super) fn sum_undigested_bytes(&self) -> u64 {
+        let pages = self.segments.iter().flat_map(Segment::iter_pages).filter_map(|hash| self.pages.get(&hash));
+        pages.filter(|loaded| loaded.page.lacks_digests()).map(|loaded| loaded.attachment_bytes).sum()
     }
 
     pub fn get_stripe(&self, hash: Hash) -> Option<&Arc<Stripe>> {
@@ -252,7 +283,7 @@ impl Manifest {
         hashes.chain(self.root).filter_map(|hash| self.get_stripe(hash))
     }
 
-    fn has_sliced_attachments(&self, config: &ArchiveConfig) -> bool {
+    pub(super) fn has_sliced_attachments(&self, config: &ArchiveConfig) -> bool {
         self.segments.iter().map(|segment| segment.attachment_count).sum::<usize>() > config.slice_stripe_count
     }
 

@@ -58,6 +58,26 @@ fn a_page_of_level_4_has_the_bytes_that_release_0_4_reads() {
 }
 
 #[test]
+fn a_root_has_version_2_only_with_another_restore_policy() {
+    for (restore_policy, expected) in
+        [(RestorePolicy::Full, &[1, 0, 0, 0][..]), (RestorePolicy::Records, &[2, 0, 0, 0, 1])]
+    {
+        assert_eq!(Manifest { restore_policy, ..Manifest::default() }.encode_root(), expected);
+        assert_eq!(Manifest::decode_root(create_stripe(1, &[]), expected).unwrap().restore_policy, restore_policy);
+    }
+}
+
+#[test]
+fn a_unique_prefix_is_one_byte_longer_than_that_shared_with_a_neighbor() {
+    let (mut manifest, mut similar) = (Manifest::default(), create_stripe(1, &[]));
+    Arc::make_mut(&mut similar).content.hash.0[5] = 0;
+    let stripes = [similar, create_stripe(1, &[]), create_stripe(2, &[])];
+    stripes.iter().for_each(|stripe| manifest.insert_stripe(stripe.clone()));
+
+    assert_eq!(stripes.map(|stripe| manifest.measure_unique_prefix(stripe.hash())), [6, 6, 1]);
+}
+
+#[test]
 fn no_changed_byte_makes_the_decoder_panic_or_return_the_same_page() {
     let encoded = create_full_page().encode(FormatLevel::V0_5);
     for (offset, mask) in (0..encoded.len()).flat_map(|offset| [1, 4, 0x80].map(|mask| (offset, mask))) {

@@ -138,6 +138,22 @@ impl StripeFetcher {
         }
     }
 
+    /// Drops and returns those of `hashes` that the fetch of `job` has not yet submitted to the driver.
+    pub fn withdraw_stripes(&mut self, job: JobId, hashes: &BTreeSet<Hash>) -> Vec<Hash> {
+        let mut withdrawn = Vec::new();
+        let mut is_retained = |transfer: &Transfer| {
+            let is_withdrawn = transfer.job == job && hashes.contains(&transfer.stripe.hash());
+            withdrawn.extend(is_withdrawn.then(|| transfer.stripe.hash()));
+            !is_withdrawn
+        };
+        self.queued.retain(&mut is_retained);
+        self.open.retain(|open| is_retained(&open.transfer));
+        let fetch = self.get_fetch_mut(job);
+        fetch.blocked.retain(is_retained);
+        fetch.stripe_count -= withdrawn.len();
+        withdrawn
+    }
+
     /// Returns whether [`Context::run_fetcher`] has not yet seen some stripe.
     pub fn has_new_stripes(&self) -> bool {
         self.has_new_stripes

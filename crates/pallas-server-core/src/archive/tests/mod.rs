@@ -11,4 +11,5 @@ mod sealing;
 mod site;
 mod space;
 mod spreading;
+mod verification;
 mod weeks;

@@ -220,7 +220,7 @@ fn a_lost_subpage_blocks_only_its_own_stripes_and_can_be_given_up() {
 
 #[test]
 fn a_spare_that_defers_attachments_fetches_the_one_that_a_read_needs_first() {
-    let config = ArchiveConfig { restore_policy: RestorePolicy::DeferAttachments, ..create_config() };
+    let config = ArchiveConfig { defers_attachments: true, ..create_config() };
     let mut site = start_site(config, FormatLevel::V0_5, 10);
     site.start_server(MemoryFiles::default());
     site.run_until(|site| site.archive.is_restored());

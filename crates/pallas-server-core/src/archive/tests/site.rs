@@ -12,6 +12,7 @@ use pallas_device_core::holder;
 use pallas_device_core::memory_storage::MemoryStorage;
 use pallas_device_core::storage::{Storage, Table};
 use pallas_wire::airtime::CostSample;
+use pallas_wire::compatibility::Release;
 use pallas_wire::holder_message::{HolderRequest, HolderResponse};
 use pallas_wire::stripe::Stripe;
 use rand::{RngCore, SeedableRng};
@@ -48,6 +49,7 @@ pub struct Device {
     pub original_member: Option<Member>,
     pub storage: MemoryStorage,
     pub behavior: Behavior,
+    pub release: Release,
     /// How many times longer its messages occupy the link.
     pub airtime_factor: f64,
     pub uploaded_bytes: u64,
@@ -158,6 +160,7 @@ impl Site {
                 original_member: None,
                 storage,
                 behavior,
+                release: Release::CURRENT,
                 airtime_factor: 1.0,
                 uploaded_bytes: 0,
                 is_online: false,
@@ -176,7 +179,6 @@ impl Site {
         let attachment_interval = self.live.attachment_interval;
         self.live = create_workspace(files);
         self.live.attachment_interval = attachment_interval;
-        self.live.allows_pending_attachments = self.config.restore_policy != RestorePolicy::Full;
         self.deliveries.clear();
         self.medium = LinkModel::new(self.cell_count);
         self.archive.start_epoch(self.now, &mut self.presence, &mut self.link, self.epoch, self.root.clone());
@@ -223,6 +225,7 @@ impl Site {
                 self.devices[index].member,
                 format!("device-{index}").into(),
             );
+            self.presence.record_release(self.devices[index].member, self.devices[index].release);
             self.transmit(
                 index,
                 Delivery::Response(
@@ -452,7 +455,14 @@ impl Site {
                 *sender == index && matches!(delivery, Delivery::Response(HolderResponse::Data { .. }))
             });
         }
-        for mut response in holder::handle_request(&mut self.devices[index].storage, request).unwrap() {
+        let Device { storage, release, .. } = &mut self.devices[index];
+        let mut responses = holder::handle_request(storage, request.clone()).unwrap();
+        if let HolderRequest::ComputeDigests { request_id, groups } = request {
+            assert!(*release >= Release::V0_5, "device {index} cannot decode the request");
+            let mut job = holder::DigestJob::new(request_id, &groups);
+            responses.extend(std::iter::repeat_with(|| job.read_slice(storage).unwrap()).flatten().next());
+        }
+        for mut response in responses {
             if let HolderResponse::Data { data: Some(data), .. } = &mut response {
                 self.devices[index].uploaded_bytes += data.len() as u64;
                 if behavior == Behavior::Corrupting {

@@ -9,9 +9,7 @@ use pallas_codec::hash::Hash;
 use pallas_model::execution::answer_from_log;
 use pallas_server_core::archive::memory_workspace::{MemoryFiles, MemoryWorkspace};
 use pallas_server_core::archive::worker::{WorkResult, run_work};
-use pallas_server_core::archive::{
-    ArchiveEffect, ArchiveEvent, JobId, RestorePolicy, Work, WorkError, WorkOutput, Workspace,
-};
+use pallas_server_core::archive::{ArchiveEffect, ArchiveEvent, JobId, Work, WorkError, WorkOutput, Workspace};
 use pallas_server_core::local_copy::{LocalValue, list_retained_stripes};
 use pallas_server_core::salvage::QueryFailure;
 use pallas_server_core::{Effect, Event, GenesisState, StoreEffect, run_store_effect};
@@ -126,7 +124,6 @@ impl Workers {
         };
         let (scratch, salvage) = (live.clone(), live.clone());
         live.attachment_interval = settings.attachment_interval;
-        live.allows_pending_attachments = settings.archive.restore_policy != RestorePolicy::Full;
         Self {
             scratch,
             salvage,
