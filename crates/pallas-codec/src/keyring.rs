@@ -1,6 +1,6 @@
 //! A site's data keys, and ciphertexts that name their key (rule I1).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use parking_lot::RwLock;
@@ -19,7 +19,7 @@ impl KeyId {
     /// The key with which the site was created.
     pub const INITIAL: Self = Self([0; 8]);
 
-    pub(crate) fn from_key(key: &DataKey) -> Self {
+    pub fn from_key(key: &DataKey) -> Self {
         Self(*key.derive_subkey("pallas key id").0.first_chunk().expect("a key is longer than its id"))
     }
 
@@ -58,6 +58,8 @@ struct LaterKeys {
     keys: BTreeMap<KeyId, DataKey>,
     /// The verified orders, also those that do not list `holder`.
     orders: RekeyOrders,
+    /// The keys that intact ciphertexts have named before any order did.
+    required_ids: BTreeSet<KeyId>,
     current_id: KeyId,
 }
 
@@ -87,8 +89,8 @@ impl Keyring {
     /// Returns a keyring that opens the orders which list `holder`, and those of `issued_keys`: the keys that existed
     /// when its credential was issued.
     pub fn for_holder(initial_key: DataKey, holder: KeyHolder, issued_keys: &[DataKey]) -> Self {
-        let mut later =
-            LaterKeys { holder, keys: BTreeMap::new(), orders: Default::default(), current_id: KeyId::INITIAL };
+        let (keys, orders, required_ids) = Default::default();
+        let mut later = LaterKeys { holder, keys, orders, required_ids, current_id: KeyId::INITIAL };
         later.insert_keys(issued_keys.iter().cloned());
         Self { initial_key, later_keys: Some(Arc::new(later.into())) }
     }
@@ -120,10 +122,16 @@ impl Keyring {
         self.read_later_keys(|later| later.orders.clone())
     }
 
-    /// Returns the key of a recorded order that this keyring cannot open.
+    /// Records that a ciphertext, which its hash shows to be intact, names the key `id`.
+    pub fn require_key(&self, id: KeyId) {
+        self.later_keys.iter().for_each(|later| _ = later.write().required_ids.insert(id));
+    }
+
+    /// Returns a key that this keyring lacks, although it is required or that of a recorded order.
     pub fn find_missing_key(&self) -> Option<KeyId> {
         self.read_later_keys(|later| {
-            later.orders.iter().map(RekeyOrder::key_id).find(|id| !later.keys.contains_key(id))
+            let mut ids = later.orders.iter().map(RekeyOrder::key_id).chain(later.required_ids.iter().copied());
+            ids.find(|id| !later.keys.contains_key(id))
         })
     }
 

@@ -5,10 +5,12 @@ use std::path::{Path, PathBuf};
 
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use pallas_codec::hash::Hash;
+use pallas_codec::rekey::RekeyOrder;
 use pallas_codec::versioned::{Corruption, DecodeError, Format, Migration, migrate};
 use pallas_wire::forced_recovery::{OrderWithRevocations, RecoveryOrder, RecoveryRequest};
-use serde::Serialize;
+use pallas_wire::identity::Revocation;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 
 use crate::files::{self, FileError};
 
@@ -32,9 +34,7 @@ pub trait Document: Serialize + DeserializeOwned + 'static {
     const MIGRATIONS: &'static [Migration<Self>] = &[];
 
     fn to_text(&self) -> String {
-        let mut bytes = Self::FORMAT.encode(self);
-        bytes.extend(compute_checksum(&bytes));
-        format_prefix(Self::FORMAT) + &BASE64_URL_SAFE_NO_PAD.encode(bytes)
+        encode_text(Self::FORMAT, self)
     }
 
     /// Ignores white space anywhere in `text`, because mail programs wrap long lines.
@@ -81,8 +81,46 @@ impl Document for RecoveryOrder {
 }
 
 impl Document for OrderWithRevocations {
-    const FORMAT: Format = Format::new(RecoveryOrder::FORMAT.name, 2);
-    const MIGRATIONS: &'static [Migration<Self>] = &[migrate::<RecoveryOrder, _>];
+    const FORMAT: Format = Format::new(RecoveryOrder::FORMAT.name, 3);
+    const MIGRATIONS: &'static [Migration<Self>] =
+        &[migrate::<RecoveryOrder, _>, migrate::<(RecoveryOrder, Vec<Revocation>), _>];
+
+    /// Uses the oldest version that has all the content, so that a spare of an earlier release can read it.
+    fn to_text(&self) -> String {
+        match (self.revocations.is_empty(), self.rekey_orders.is_empty()) {
+            (true, true) => self.order.to_text(),
+            (false, true) => encode_text(Format::new(Self::FORMAT.name, 2), &(&self.order, &self.revocations)),
+            (_, false) => encode_text(Self::FORMAT, self),
+        }
+    }
+}
+
+/// The output of `pallas revoke`. That of a server or a replica has a rekey order.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RevocationFile {
+    pub revocation: Revocation,
+    pub rekey_order: Option<RekeyOrder>,
+}
+
+impl From<Revocation> for RevocationFile {
+    fn from(revocation: Revocation) -> Self {
+        Self { revocation, rekey_order: None }
+    }
+}
+
+impl Document for RevocationFile {
+    const FORMAT: Format = Format::new(Revocation::FORMAT.name, 2);
+    const MIGRATIONS: &'static [Migration<Self>] = &[migrate::<Revocation, _>];
+
+    fn to_text(&self) -> String {
+        if self.rekey_order.is_some() { encode_text(Self::FORMAT, self) } else { self.revocation.to_text() }
+    }
+}
+
+fn encode_text(format: Format, content: &impl Serialize) -> String {
+    let mut bytes = format.encode(content);
+    bytes.extend(compute_checksum(&bytes));
+    format_prefix(format) + &BASE64_URL_SAFE_NO_PAD.encode(bytes)
 }
 
 fn format_prefix(format: Format) -> String {

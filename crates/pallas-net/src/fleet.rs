@@ -10,7 +10,7 @@ use pallas_codec::signing::{PublicKey, SigningKey};
 use pallas_codec::versioned::Format;
 use pallas_wire::erasure::{ErasureOrder, ErasureTarget};
 use pallas_wire::forced_recovery::{RecoveryOrder, RecoveryRequest};
-use pallas_wire::identity::{Access, Revocation, Role, Site, SiteId};
+use pallas_wire::identity::{Access, Revocation, Role, Site, SiteId, Subject};
 use serde::{Deserialize, Serialize};
 
 use crate::credential::Issuer;
@@ -268,6 +268,23 @@ impl FleetDirectory {
         files::create_private_directory(&directory)?;
         order.write_new(&directory.join(format!("{}{REKEY_EXTENSION}", order.key_id())))?;
         Ok(order)
+    }
+
+    /// Lists the servers and replicas that are revoked, here or by `is_revoked_at_site`, but have the newest key of `site`.
+    pub fn list_revoked_key_holders(
+        &self,
+        site: &Site,
+        is_revoked_at_site: impl Fn(PublicKey) -> bool,
+    ) -> Result<Vec<Subject>, FleetError> {
+        let orders = self.open_keyring(site)?.get_orders();
+        let is_recipient =
+            |key| orders.get_newest().is_none_or(|order| order.iter_recipients().any(|(other, _)| other == key));
+        let mut subjects = self.open_issued(&site.name)?.list_subjects()?;
+        // An order omits only the credentials that this directory has revoked, and later ones, which have its key.
+        subjects.retain(|&Subject { key, role, .. }| {
+            role.has_data_key() && if self.is_revoked(key) { is_recipient(key) } else { is_revoked_at_site(key) }
+        });
+        Ok(subjects)
     }
 
     fn read_site_key(&self, name: &str) -> Result<SiteKeyFile, FleetError> {

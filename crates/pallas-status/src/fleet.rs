@@ -10,6 +10,7 @@ use serde::Serialize;
 
 use crate::backup::MAX_MANUAL_AGE_SECONDS;
 use crate::finding::{Headline, Level, format_bytes, format_duration};
+use crate::headline::Definition;
 use crate::report::{SiteReport, VerifiedReport, convert_to_unix_time};
 use crate::selection::select_report;
 
@@ -71,6 +72,13 @@ pub fn build_table(sites: &[Site], reports: &[VerifiedReport], now: SystemTime, 
             backup_age_seconds: backup_time.map(|time| now.saturating_sub(time)),
             ..SiteRow::new(site, selected, backup_headline, now, limits)
         };
+        let lacks_key = |verified: &&VerifiedReport| {
+            verified.report.headline.contains(Headline::KeyMissing.get_definition().text)
+                && !reports.iter().any(|other| other.server.key == verified.server.key && other.is_later(verified))
+        };
+        let names =
+            BTreeSet::from_iter(reports.iter().copied().filter(lacks_key).map(|verified| &*verified.server.name));
+        row.add_warning(Headline::SparesLackKey, &Vec::from_iter(names));
         let is_disputed = |verified: &&VerifiedReport| reports.iter().any(|other| other.lists_as_revoked(verified));
         let is_standby = |report: &SiteReport| report.state == ServerState::Standby && report.level < Level::Critical;
         for (applies, advice) in [
@@ -88,11 +96,16 @@ pub fn build_table(sites: &[Site], reports: &[VerifiedReport], now: SystemTime, 
     let mut listed_ids = BTreeSet::new();
     let all_sites = sites.iter().chain(reports.iter().map(|verified| &verified.site));
     let mut rows: Vec<_> = all_sites.filter(|site| listed_ids.insert(site.id)).map(build_row).collect();
+    sort_rows(&mut rows);
+    rows
+}
+
+/// Puts the worst site first.
+pub fn sort_rows(rows: &mut [SiteRow]) {
     rows.sort_by_key(|row| {
         let margin = row.report.as_ref().and_then(|report| report.margin);
         (Reverse(row.level), margin, Reverse(row.age_seconds.unwrap_or(u64::MAX)))
     });
-    rows
 }
 
 fn get_backup_time(verified: &VerifiedReport) -> Option<u64> {
@@ -167,6 +180,26 @@ impl SiteRow {
             age_seconds,
             server,
             report,
+        }
+    }
+
+    /// Names the revoked credentials that the fleet directory knows to have the site's newest key.
+    pub fn add_revoked_key_holders(&mut self, names: &[&str]) {
+        self.add_warning(Headline::RekeyDue, names);
+    }
+
+    /// Adds `headline` and the credentials that it refers to, if there are any.
+    fn add_warning(&mut self, headline: Headline, names: &[&str]) {
+        if names.is_empty() {
+            return;
+        }
+        let Definition { level, text, action } = headline.get_definition();
+        let sentence = format!("{text} ({})", names.join(", "));
+        if self.summary.contains(text) {
+            self.summary = self.summary.replace(text, &sentence);
+        } else {
+            (self.level, self.summary) = (self.level.max(level), format!("{} {sentence}", self.summary));
+            self.advice.push(action);
         }
     }
 

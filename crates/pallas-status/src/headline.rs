@@ -52,6 +52,10 @@ pub enum Headline {
     Forked,
     HistoryMissing,
     UnsalvagedCopy,
+    KeyMissing,
+    RekeyDue,
+    SparesLackKey,
+    Rekeying,
 }
 
 pub(crate) struct Definition {
@@ -201,6 +205,22 @@ impl Headline {
                 "A disk or backup has work that the site lacks.",
                 "Keep that disk, and tell headquarters if this lasts.",
             ),
+            Self::KeyMissing => {
+                (Critical, "This server lacks the site's data key.", "Switch on another spare, and tell headquarters.")
+            }
+            Self::RekeyDue => (
+                Warning,
+                "A revoked server can still read the site's new backups.",
+                "Tell headquarters: it has to replace the site's data key.",
+            ),
+            Self::SparesLackKey => (
+                Warning,
+                "A spare cannot open the site's data key.",
+                "Ask headquarters for a new credential for that spare.",
+            ),
+            Self::Rekeying => {
+                (Ok, "The history is moving to a new key: … done.", "Nothing. Leave the server and the devices on.")
+            }
         };
         Definition { level, text, action }
     }

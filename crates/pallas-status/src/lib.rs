@@ -4,6 +4,7 @@ pub mod backup;
 pub mod finding;
 pub mod fleet;
 mod headline;
+pub mod keys;
 pub mod metrics;
 pub mod page;
 pub mod privacy;

@@ -207,8 +207,11 @@ impl VerifiedReport {
     }
 
     pub(crate) fn lists_as_revoked(&self, other: &Self) -> bool {
-        let is_listed = |context: &ReportContext| context.revoked_keys.contains(&other.server.key.into());
-        self.site.id == other.site.id && self.context.as_ref().is_some_and(is_listed)
+        self.site.id == other.site.id && self.lists_revoked_key(other.server.key)
+    }
+
+    pub fn lists_revoked_key(&self, key: PublicKey) -> bool {
+        self.context.as_ref().is_some_and(|context| context.revoked_keys.contains(&key.into()))
     }
 
     /// Returns whether this report replaces `stored` of the same server, and so is no replay. Without a sequence number,

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::backup::BackupStatus;
 use crate::finding::{Finding, Headline, format_bytes, format_count, format_duration};
+use crate::keys::{describe_key_problems, describe_missing_key, describe_rewrite, format_current_key};
 
 /// A page reloads over the link that a rebuild needs, so it lists every device only on request.
 pub const DEFAULT_DEVICE_ROWS: usize = 30;
@@ -68,7 +69,7 @@ impl ServerSnapshot {
 impl ServerOverview {
     /// `refusal` is the transport's last refusal.
     pub fn new(site: &str, name: &str, status: ServerStatus, refusal: Option<pallas_net::Refusal>) -> Self {
-        let mut findings = vec![describe_state(&status)];
+        let mut findings = vec![describe_missing_key(&status.keys).unwrap_or_else(|| describe_state(&status))];
         findings.extend(request_devices(&status));
         if status.state == ServerState::Serving || status.archive.readiness.is_some() {
             findings.extend(describe_readiness(status.archive.readiness.as_ref()));
@@ -86,6 +87,7 @@ impl ServerOverview {
                 .with_details(names.map(|names| Advice::BringDevices { names }))
         }));
         findings.extend(describe_faults(&status));
+        findings.extend(describe_key_problems(&status.keys).into_iter().chain(describe_rewrite(&status)));
         findings.extend(status.branches.iter().filter_map(describe_branch));
         Self { site: site.to_owned(), name: name.to_owned(), findings, backup: Default::default(), status }
     }
@@ -119,6 +121,7 @@ impl ServerOverview {
             ),
             ("Standbys", if status.standbys.is_empty() { "none".into() } else { status.standbys.join(", ") }),
             ("Revoked keys", status.revoked_keys.len().to_string()),
+            ("Data key", format_current_key(status)),
         ];
         figures.extend(list_release_figures(&status.releases));
         figures

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use pallas_codec::entry::WritePosition;
 use pallas_codec::hash::Hash;
+use pallas_codec::rekey::RekeyOrders;
 use pallas_codec::signing::{PublicKey, Signature, SigningKey};
 use pallas_codec::versioned::Format;
 use serde::{Deserialize, Serialize};
@@ -87,15 +88,22 @@ impl RecoveryOrder {
     }
 }
 
-/// What headquarters sends to the site. The spare's newest value may predate the revocations.
+/// What headquarters sends to the site. The spare's newest value may predate the revocations and rekey orders.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct OrderWithRevocations {
     pub order: RecoveryOrder,
     pub revocations: Vec<Revocation>,
+    pub rekey_orders: RekeyOrders,
 }
 
 impl From<RecoveryOrder> for OrderWithRevocations {
     fn from(order: RecoveryOrder) -> Self {
-        Self { order, revocations: Vec::new() }
+        (order, Vec::new()).into()
+    }
+}
+
+impl From<(RecoveryOrder, Vec<Revocation>)> for OrderWithRevocations {
+    fn from((order, revocations): (RecoveryOrder, Vec<Revocation>)) -> Self {
+        Self { order, revocations, rekey_orders: RekeyOrders::default() }
     }
 }

@@ -139,6 +139,8 @@ impl Proposer {
         self.proposal_count += 1;
         let mut value = RegisterValue::clone(&self.value);
         edit(&mut value);
+        // An epoch's first value precedes its first ciphertext, so no rollback returns to an earlier key (rule K3).
+        value.membership.revocations.merge_rekey_orders(&context.config.keyring.get_orders());
         value.membership.version = Version { epoch: roster.epoch(), counter: self.proposal_count };
         let level = value.membership.format_level;
         for (_, other) in self.unproposed_branches.extract_if(.., |_, other| other.membership.format_level <= level) {

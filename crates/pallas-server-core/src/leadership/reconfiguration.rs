@@ -284,6 +284,7 @@ impl Leadership {
 
     pub(super) fn on_committed(&mut self, context: &mut Context, change: Change) {
         tracing::debug!(?change, counter = self.value().version().counter, "committed a register value");
+        context.config.keyring.select_key(self.value().membership.get_key_id());
         context.archive.set_register_value(self.value());
         self.update_member_level(context);
         context.archive.set_outdated_servers(self.list_outdated_servers(context));
@@ -362,6 +363,17 @@ impl Leadership {
             sealed: sealed.batch,
             extent_floor: value.extents.first()?.id,
         })
+    }
+
+    /// Returns the committed revocations and rekey orders, and those that wait for a commit.
+    pub fn get_newest_revocations(&self) -> &RevocationList {
+        &self.reconfiguration.revocations
+    }
+
+    /// Lists the running servers that are recent enough for the site, but do not ask for pre-votes.
+    pub fn list_idle_servers(&self, context: &Context) -> Vec<Arc<str>> {
+        let others = [self.list_standbys(context), self.list_outdated_servers(context)].concat();
+        self.list_other_servers(context).into_keys().filter(|name| !others.contains(name)).collect()
     }
 
     /// Adds a verified revocation, and returns whether its key is revoked now.

@@ -3,6 +3,7 @@
 mod administration;
 mod erasure;
 mod handover;
+mod keys;
 mod local_values;
 mod member_keys;
 mod needed_devices;
@@ -50,6 +51,8 @@ const FAULT_BACKOFF: Duration = Duration::from_secs(20);
 
 pub struct Server {
     context: Context,
+    /// The name in the server's credential.
+    name: Option<Arc<str>>,
     /// Present until the genesis value is on disk, on a site's first server only.
     bootstrap: Option<Bootstrap>,
     discovery: Discovery,
@@ -81,6 +84,7 @@ impl Server {
         let mut server = Self {
             standby: Standby::new(&mut context),
             context,
+            name: None,
             bootstrap: (genesis == GenesisState::Pending).then_some(Bootstrap::WaitingForDevices),
             election: Election::start_pre_vote(now, &mut discovery, false),
             discovery,
@@ -113,6 +117,8 @@ impl Server {
             self.separate_store_copies();
             self.separate_shared_keys();
             self.resume_reports();
+            self.propose_rekey_orders();
+            self.record_own_keys();
         }
         if self.context.archive.next_deadline().is_some_and(|deadline| deadline <= now) {
             self.context.archive.on_timer(now, &mut self.context.presence, &mut self.context.link);
@@ -313,6 +319,9 @@ impl Server {
         if let Some(fault) = self.check_format_level() {
             return self.record_fault(fault);
         }
+        if !self.open_rekey_orders() {
+            return self.suspend_elections();
+        }
         self.remove_obsolete_order();
         let election_result =
             self.election.poll_result(&mut self.context, &mut self.discovery, self.recovery_order.as_ref());
@@ -348,7 +357,10 @@ impl Server {
         let is_blocked =
             matches!(self.election, Election::PreVote { .. }) && self.standby.have_arrivals_ended(self.context.now);
         self.standby.prefetcher.is_standby = self.election.is_standby();
-        let may_prefetch = (is_standby || is_blocked) && self.leadership.is_none() && self.fault.is_none();
+        let may_prefetch = (is_standby || is_blocked)
+            && self.leadership.is_none()
+            && self.fault.is_none()
+            && self.context.config.keyring.find_missing_key().is_none();
         let value = self.discovery.value.as_ref().filter(|_| may_prefetch);
         self.standby.update_prefetch(&mut self.context, value);
     }
@@ -364,6 +376,10 @@ impl Server {
             tracing::error!(%fault, "this server is unfit to serve");
         }
         (self.fault, self.fault_time) = (Some(fault), self.context.now);
+        self.suspend_elections();
+    }
+
+    fn suspend_elections(&mut self) {
         self.update_leadership(Leadership::release_voters);
         self.end_leadership();
         self.election = Election::start_backoff(&mut self.context, FAULT_BACKOFF);

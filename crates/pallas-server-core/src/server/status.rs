@@ -163,7 +163,9 @@ impl Server {
         let order = self.recovery_order.as_ref();
         let is_excluded = |member: &Member| order.is_some_and(|order| order.request.excluded.contains_key(member));
         let leadership_membership = self.leadership.as_ref().map(|leadership| &leadership.value().membership);
-        if let Some(membership) = leadership_membership.or(self.discovery.membership.as_deref()) {
+        let membership = leadership_membership.or(self.discovery.membership.as_deref());
+        status.keys = self.get_key_status(membership);
+        if let Some(membership) = membership {
             let voters: VoterSet = membership.voter_sets.iter().flat_map(VoterSet::clone).collect();
             status.voters = list_member_statuses(&voters, is_online);
             status.revoked_keys = membership.revocations.keys().map(|key| key.to_string()).collect();

@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use pallas_codec::erasure::{FragmentAuthenticator, decode_fragments};
+use pallas_codec::hash::Hash;
 use pallas_codec::keyring::Keyring;
+use pallas_codec::versioned::DecodeError;
 use pallas_wire::acceptor_message::{AcceptorRequest, AcceptorResponse, TailFragment, TailInventory};
 use pallas_wire::ids::{BatchPosition, Member};
 use pallas_wire::position_set::PositionSet;
@@ -274,10 +276,13 @@ impl ExtentReader {
         }
         let batch = decode_fragments(self.extent.ensemble.data_count, std::mem::take(fragments))
             .ok()
-            .and_then(|ciphertext| EncryptedBatch::decrypt(keyring, ciphertext.into()).ok());
-        match batch.filter(|decoded| decoded.hash == batch_hash && decoded.batch.position == position) {
-            Some(batch) => self.insert_batch(batch),
-            None => self.mark_damaged(index, position),
+            .filter(|ciphertext| Hash::compute(ciphertext) == batch_hash)
+            .map(|ciphertext| EncryptedBatch::decrypt(keyring, ciphertext.into()));
+        match batch {
+            Some(Ok(decoded)) if decoded.batch.position == position => self.insert_batch(decoded),
+            // The server gives up its epoch before it decides anything about this batch (rule K4).
+            Some(Err(DecodeError::UnknownKey { key_id, .. })) => keyring.require_key(key_id),
+            _ => self.mark_damaged(index, position),
         }
     }
 

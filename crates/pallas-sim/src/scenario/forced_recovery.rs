@@ -181,7 +181,7 @@ impl Scenario<'_> {
         let outbox_writes = Vec::from_iter(surviving_nodes.flat_map(|node| node.storage.list_outbox()));
         self.world.history.start_branch(request.get_branch(), base, &outbox_writes);
         machine
-            .force_recovery(OrderWithRevocations { order: request.sign(&self.world.fleet_key), revocations })
+            .force_recovery(OrderWithRevocations::from((request.sign(&self.world.fleet_key), revocations)))
             .expect("a spare accepts the order that it requested");
         Some(())
     }

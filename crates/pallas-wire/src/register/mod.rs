@@ -10,6 +10,7 @@ use std::sync::Arc;
 
 use pallas_codec::entry::WritePosition;
 use pallas_codec::hash::Hash;
+use pallas_codec::keyring::KeyId;
 use serde::{Deserialize, Serialize};
 
 use self::branch::Branch;
@@ -45,6 +46,12 @@ pub struct Membership {
 impl Membership {
     pub fn is_voter(&self, member: &Member) -> bool {
         self.voter_sets.iter().any(|voters| voters.contains_key(member))
+    }
+
+    /// Returns the key that encrypts from this value on. A server of release 0.4 reads only the initial one (rule K3).
+    pub fn get_key_id(&self) -> KeyId {
+        let order = self.revocations.rekey_orders().get_newest().filter(|_| self.format_level >= FormatLevel::V0_5);
+        order.map_or(KeyId::INITIAL, |order| order.key_id())
     }
 
     pub fn hash_voter_sets(&self) -> Hash {

@@ -1,6 +1,7 @@
 //! What a server reports to its operators.
 
 pub mod archive;
+pub mod keys;
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -10,6 +11,7 @@ use pallas_codec::entry::WritePosition;
 use serde::{Deserialize, Serialize};
 
 use self::archive::{ArchiveStatus, PrefetchStatus};
+use self::keys::KeyStatus;
 use crate::quorum::MIN_ENSEMBLE_SIZE;
 use crate::register::EpochStart;
 
@@ -62,6 +64,8 @@ pub struct ServerStatus {
     pub prefetch: Option<PrefetchStatus>,
     #[serde(default)]
     pub releases: ReleaseStatus,
+    #[serde(default)]
+    pub keys: KeyStatus,
 }
 
 /// The release series of the site's nodes, such as `0.5`. A node that is newer than the server shows the server's.

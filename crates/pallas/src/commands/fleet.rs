@@ -7,7 +7,7 @@ use std::time::SystemTime;
 use clap::{Args, Subcommand};
 use pallas_net::files;
 use pallas_net::fleet::{self, FleetDirectory};
-use pallas_status::fleet::{AgeLimits, COLUMNS, SiteRow, build_table};
+use pallas_status::fleet::{AgeLimits, COLUMNS, SiteRow, build_table, sort_rows};
 
 use crate::reports;
 
@@ -77,7 +77,15 @@ fn print_fleet_status(arguments: StatusArguments) -> anyhow::Result<()> {
     let (fleet, now) = (FleetDirectory::open(&arguments.fleet_dir)?, SystemTime::now());
     let reports = reports::read_reports(&fleet, &arguments.reports)?;
     let limits = AgeLimits { max_age: arguments.max_age.into(), max_silence: arguments.max_silence.into() };
-    let rows = build_table(&fleet.list_sites()?, &reports, now, limits);
+    let sites = fleet.list_sites()?;
+    let mut rows = build_table(&sites, &reports, now, limits);
+    for site in &sites {
+        let is_revoked = |key| reports.iter().any(|report| report.site.id == site.id && report.lists_revoked_key(key));
+        let holders = fleet.list_revoked_key_holders(site, is_revoked)?;
+        let names = Vec::from_iter(holders.iter().map(|subject| subject.name.as_str()));
+        rows.iter_mut().filter(|row| row.site == site.name).for_each(|row| row.add_revoked_key_holders(&names));
+    }
+    sort_rows(&mut rows);
     if let Some(path) = &arguments.html {
         let page = pallas_status::page::render_fleet_page(&rows, &humantime::format_rfc3339_seconds(now).to_string());
         files::replace_file(path, page.as_bytes())?;

@@ -111,14 +111,14 @@ impl RestoreCommand {
                 let (request, fleet) = (RecoveryRequest::read_from(&request)?, FleetDirectory::open(&fleet_dir)?);
                 print_request(&request);
                 ensure!(accept_loss, "nothing was signed; if those devices cannot be brought back, add --accept-loss");
-                let revocations = fleet.list_revocations(&fleet.get_site(&request.site_name)?)?;
+                let site = fleet.get_site(&request.site_name)?;
+                let (revocations, rekey_orders) =
+                    (fleet.list_revocations(&site)?, fleet.open_keyring(&site)?.get_orders());
                 let order = fleet.sign_recovery_request(request)?;
-                if revocations.is_empty() {
-                    order.write_new(&output)?;
-                } else {
+                if !revocations.is_empty() {
                     println!("The order carries {}.", format_count(revocations.len() as u64, "revocation"));
-                    OrderWithRevocations { order, revocations }.write_new(&output)?;
                 }
+                OrderWithRevocations { order, revocations, rekey_orders }.write_new(&output)?;
                 println!("Send {} to the site for `pallas restore force`.", output.display());
                 Ok(())
             }
@@ -209,7 +209,9 @@ fn describe_blockage(status: &ServerStatus) -> Option<String> {
     const REMEDY: &str =
         "`pallas status` names the devices to bring back, and a new `pallas restore request` gives them up too";
     let blocked_stripe_count = status.archive.restore.as_ref().map_or(0, |restore| restore.blocked_stripe_count);
-    if blocked_stripe_count > 0 {
+    if let Some(key_id) = &status.keys.missing_key {
+        Some(format!("it lacks data key {key_id}; `pallas status` says what to do"))
+    } else if blocked_stripe_count > 0 {
         Some(format!("the connected devices cannot complete {blocked_stripe_count} stripes; {REMEDY}"))
     } else if status.state == ServerState::Standby {
         Some(status.fault.as_ref().map_or("another server is in charge".to_owned(), ToString::to_string))

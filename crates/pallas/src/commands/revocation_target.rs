@@ -54,6 +54,11 @@ impl KnownKeys {
         let mut devices = server.find_devices(&target_key.map_or(target.to_owned(), |key| key.to_string()))?;
         let status = server.get_status()?;
         known.has_outdated_listings = status.releases.format_level < FormatLevel::V0_4.0;
+        for holder in &status.keys.holders {
+            if let Some(key) = parse_key(&holder.key).filter(|key| !known.keys.contains_key(key)) {
+                known.insert_key(key, holder.name.to_string(), "has a data key".to_owned());
+            }
+        }
         let is_revoked = |key: &PublicKey| status.revoked_keys.contains(&key.to_string());
         // A device is listed under one key, and only the log has those of its other invitations.
         if status.state == ServerState::Serving

@@ -26,8 +26,8 @@ use pallas_wire::time::Instant;
 use serde::{Deserialize, Serialize};
 
 use self::history::{AttendanceHistory, SLOT_COUNT, SlotSet};
-pub use self::notes::BackupRecord;
 use self::notes::SiteNotes;
+pub use self::notes::{BackupRecord, ServerRecord};
 use super::ensemble_rank;
 
 /// A device is stable if it was online for at least this share of the observation window.

@@ -5,6 +5,9 @@ mod branches;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use pallas_codec::keyring::KeyId;
+use pallas_codec::rekey::{RekeyError, RekeyOrder};
+use pallas_codec::signing::PublicKey;
 use pallas_wire::compatibility::FormatLevel;
 use pallas_wire::forced_recovery::{OrderWithRevocations, RecoveryRequest};
 use pallas_wire::identity::{CertificateError, Revocation};
@@ -60,6 +63,22 @@ pub enum AdministrationError {
         "these connected devices may have what the site needs, but are too old; upgrade them or switch them off: {0}"
     )]
     RefusedDevices(String),
+    #[error(transparent)]
+    Rekey(#[from] RekeyError),
+    #[error(
+        "the rekey order lists {name:?}, which the site has revoked; have headquarters run `pallas revoke {key}`, which \
+         signs a new order"
+    )]
+    RevokedRecipient { name: String, key: PublicKey },
+    #[error(
+        "the rekey order lacks an earlier key of the site, so headquarters' fleet directory is an old copy; save each order \
+         below under its name in sites/SITE/rekey-orders/ there, and then run `pallas site rekey`"
+    )]
+    OmittedRekeyOrders(Vec<RekeyOrder>),
+    #[error(
+        "this server lacks data key {0}; use another spare, or apply a new order of `pallas site rekey` to this one"
+    )]
+    MissingKey(KeyId),
 }
 
 /// A command only changes state. Its effects follow with the next event, at the latest with the next timer.
@@ -90,6 +109,9 @@ impl Server {
     /// Returns a request to give up every voter and tail holder that is not connected, and every blocked stripe. A
     /// serving server gives up only deferred attachments.
     pub fn create_recovery_request(&self) -> Result<RecoveryRequest, AdministrationError> {
+        if let Some(key_id) = self.context.config.keyring.find_missing_key() {
+            return Err(AdministrationError::MissingKey(key_id));
+        }
         let lost_attachments = self.check_blocked()?;
         if !self.refused_devices.is_empty() {
             return Err(AdministrationError::RefusedDevices(self.list_refused_devices().join(", ")));
@@ -175,7 +197,7 @@ impl Server {
 
     /// Starts an election in which the members that `order` excludes are not waited for.
     pub fn force_recovery(&mut self, order: impl Into<OrderWithRevocations>) -> Result<(), AdministrationError> {
-        let OrderWithRevocations { order, revocations } = order.into();
+        let OrderWithRevocations { order, revocations, rekey_orders } = order.into();
         if !order.is_signed_by(&self.context.config.site.fleet_key) {
             return Err(AdministrationError::InvalidOrderSignature);
         }
@@ -206,6 +228,8 @@ impl Server {
                 return Err(AdministrationError::RevokedByOrder);
             }
         }
+        rekey_orders.iter().try_for_each(|order| self.context.config.keyring.check_order(order))?;
+        self.context.config.keyring.open_orders(&rekey_orders);
         revocations.into_iter().for_each(|revocation| _ = self.ordered_revocations.insert(revocation));
         if let Some(base) = self.discovery.find_later_seed_value().filter(|local| local.summary.version == request.base)
         {

@@ -17,7 +17,7 @@ pub(super) const PAGE_MIGRATIONS: &[Migration<PageWithReleases>] = &[
 fn migrate_page<Old: DeserializeOwned + Into<PresencePage>>(
     body: &[u8],
 ) -> postcard::Result<(PageWithReleases, &[u8])> {
-    migrate::<Old, PresencePage>(body).map(|(page, trailing)| ((page, None), trailing))
+    migrate::<Old, PresencePage>(body).map(|(page, trailing)| ((page, None, BTreeMap::new()), trailing))
 }
 
 /// It has no holder ids.

@@ -3,8 +3,11 @@
 mod legacy;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
+use pallas_codec::keyring::KeyId;
+use pallas_codec::signing::PublicKey;
 use pallas_codec::versioned::{DecodeError, Format};
 use pallas_wire::compatibility::FormatLevel;
 use pallas_wire::ids::Member;
@@ -28,6 +31,14 @@ pub struct BackupRecord {
     pub unix_time: Option<u64>,
 }
 
+/// A server that has held an epoch of the site.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ServerRecord {
+    pub name: Arc<str>,
+    /// The data keys that it had then, besides the initial one.
+    pub key_ids: BTreeSet<KeyId>,
+}
+
 /// The part of a device's current absence in which no server observed the site.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 struct UnobservedAbsence {
@@ -44,6 +55,9 @@ pub(super) struct SiteNotes {
     /// The paths of the backups that belong on separate disks. The page stores them after the notes.
     #[serde(skip)]
     backup_paths: BTreeSet<String>,
+    /// The page stores them at its end, from format level 5.
+    #[serde(skip)]
+    servers: BTreeMap<PublicKey, ServerRecord>,
 }
 
 impl SiteNotes {
@@ -55,8 +69,8 @@ impl SiteNotes {
 #[derive(Serialize, Deserialize)]
 struct PresencePage(PresenceSnapshot, SiteNotes, DeviceMarks, BTreeSet<String>, BTreeMap<Member, HolderId>);
 
-/// A page of version 5 appends the devices that are not known to run release 0.5.
-type PageWithReleases = (PresencePage, Option<BTreeSet<Member>>);
+/// A page of version 5 appends the devices that are not known to run release 0.5, and the servers.
+type PageWithReleases = (PresencePage, Option<BTreeSet<Member>>, BTreeMap<PublicKey, ServerRecord>);
 
 impl Presence {
     /// Records this server's wall clock and its `own` backups, and returns the site's backup record.
@@ -89,6 +103,17 @@ impl Presence {
         &self.notes.backup_paths
     }
 
+    pub fn record_server(&mut self, key: PublicKey, record: ServerRecord) {
+        if self.notes.servers.get(&key) != Some(&record) {
+            self.notes.servers.insert(key, record);
+            self.invalidate_snapshot();
+        }
+    }
+
+    pub fn servers(&self) -> &BTreeMap<PublicKey, ServerRecord> {
+        &self.notes.servers
+    }
+
     /// Returns the payload of a new presence page, if the statistics have changed.
     pub fn encode_changed_page(&mut self) -> Option<Vec<u8>> {
         let page = PresencePage(
@@ -99,14 +124,18 @@ impl Presence {
             self.holder_ids.clone(),
         );
         Some(if self.format_level >= FormatLevel::V0_5 {
-            PAGE_FORMAT.encode::<PageWithReleases>(&(page, Some(self.list_outdated_members())))
+            PAGE_FORMAT.encode::<PageWithReleases>(&(
+                page,
+                Some(self.list_outdated_members()),
+                self.notes.servers.clone(),
+            ))
         } else {
             LEVEL_4_PAGE_FORMAT.encode(&page)
         })
     }
 
     pub fn restore_page(&mut self, payload: &[u8]) -> Result<(), DecodeError> {
-        let (PresencePage(snapshot, stored, marks, backup_paths, holder_ids), outdated_members) =
+        let (PresencePage(snapshot, stored, marks, backup_paths, holder_ids), outdated_members, servers) =
             PAGE_FORMAT.decode_migrating(payload, legacy::PAGE_MIGRATIONS)?;
         self.restore_holder_ids(&holder_ids);
         self.page_unix_time = stored.unix_time;
@@ -138,6 +167,7 @@ impl Presence {
             self.restore_releases(&members);
         }
         self.notes.backup_paths.extend(backup_paths);
+        self.notes.servers = servers.into_iter().chain(std::mem::take(&mut self.notes.servers)).collect();
         Ok(())
     }
 
