@@ -125,11 +125,8 @@ impl Storage for MemoryStorage {
         if let Some(capacity_bytes) = self.cache_capacity_bytes.filter(|_| table == Table::Cache) {
             return capacity_bytes.saturating_sub(self.sum_value_bytes(table));
         }
-        let Some(capacity_bytes) =
-            self.capacity_bytes.filter(|_| !matches!(table, Table::Register | Table::TailIndex | Table::ClientState))
-        else {
-            return u64::MAX;
-        };
+        let is_exempt = matches!(table, Table::Register | Table::TailIndex | Table::ClientState | Table::LiveRecords);
+        let Some(capacity_bytes) = self.capacity_bytes.filter(|_| !is_exempt) else { return u64::MAX };
         capacity_bytes.saturating_sub(self.entries.values().map(|value| value.len() as u64).sum())
     }
 }

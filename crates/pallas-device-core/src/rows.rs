@@ -22,7 +22,7 @@ pub(super) fn load_row_with<T>(
     storage: &dyn Storage,
     table: Table,
     key: &[u8],
-    decode: fn(&[u8]) -> Result<T, DecodeError>,
+    decode: impl Fn(&[u8]) -> Result<T, DecodeError>,
 ) -> Result<Option<T>, StorageError> {
     let decode_row = || Ok(storage.get(table, key)?.map(|encoded| decode(&encoded)).transpose()?);
     match decode_row() {

@@ -60,7 +60,7 @@ impl SpaceUsage {
         });
         match table {
             // These tables are small and bounded, and a device that cannot write them cannot vote or release a write.
-            Table::Register | Table::TailIndex | Table::ClientState => u64::MAX,
+            Table::Register | Table::TailIndex | Table::ClientState | Table::LiveRecords => u64::MAX,
             Table::Tail => recovery_bytes + tail_bytes + shared_bytes / 2,
             Table::Fragments | Table::FragmentStamps => seal_bytes + shared_bytes,
             Table::Outbox | Table::IdempotencyKeys | Table::Receipts => outbox_bytes + shared_bytes,

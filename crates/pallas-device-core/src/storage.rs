@@ -35,10 +35,13 @@ pub enum Table {
     Subscribed,
     /// Which fragments of `Tail` the device has acknowledged (rule S5).
     TailIndex,
+    /// Which records of each pack in `Subscribed` are still current. A row is smaller than the record that it frees, so
+    /// the store never refuses one.
+    LiveRecords,
 }
 
 impl Table {
-    pub const ALL: [Self; 11] = [
+    pub const ALL: [Self; 12] = [
         Self::Register,
         Self::Tail,
         Self::Fragments,
@@ -50,6 +53,7 @@ impl Table {
         Self::Cache,
         Self::Subscribed,
         Self::TailIndex,
+        Self::LiveRecords,
     ];
 
     /// Returns whether no other node has this table's data, so that the store keeps two copies of it.
@@ -60,13 +64,13 @@ impl Table {
     /// Returns whether a missing or outdated row would cause a wrong answer. A store that may have lost rows empties
     /// these tables.
     pub fn must_be_complete(self) -> bool {
-        matches!(self, Self::TailIndex | Self::Cache | Self::Subscribed)
+        matches!(self, Self::TailIndex | Self::Cache | Self::Subscribed | Self::LiveRecords)
     }
 
     /// Returns whether the server can supply this table's data again. A transaction that changes only such tables
     /// needs no fsync, as long as the next fsync covers it.
     pub fn is_recomputable(self) -> bool {
-        matches!(self, Self::Receipts | Self::Cache | Self::Subscribed)
+        matches!(self, Self::Receipts | Self::Cache | Self::Subscribed | Self::LiveRecords)
     }
 }
 
@@ -173,6 +177,6 @@ pub trait Transaction {
     /// After [`StorageError::Full`], nothing has taken effect.
     ///
     /// If it fails otherwise or is interrupted, the changes of the irreplaceable tables may take effect without the others, but
-    /// only if they delete no row, and if the others change neither [`Table::Cache`] nor [`Table::Subscribed`].
+    /// only if they delete no row, and if the others change no table of the cache.
     fn commit(&mut self) -> Result<(), StorageError>;
 }

@@ -1,13 +1,17 @@
 //! The newest saved state that a device knows of each record.
 //!
 //! An entry is in [`Table::Subscribed`] while a subscription holds it, and otherwise in [`Table::Cache`], from which it
-//! may be evicted. Row keys are salted hashes, so an encrypted store reveals no record id.
+//! may be evicted. Most subscribed entries are compressed in [packs](pack). Row keys are salted hashes or numbers, so an
+//! encrypted store reveals no record id.
 
 mod entry;
 mod evictions;
 mod format;
 mod lost_marks;
 mod overflow;
+mod pack;
+mod pack_set;
+mod packing;
 mod row_index;
 mod scan;
 mod selector;
@@ -26,6 +30,8 @@ pub(super) use self::entry::{
 };
 use self::evictions::Evictions;
 use self::lost_marks::LostMarks;
+use self::pack_set::PackSet;
+use self::packing::LooseRows;
 pub(super) use self::row_index::MAX_INDEX_COUNT;
 use self::row_index::RowIndex;
 use self::scan::Scan;
@@ -51,6 +57,8 @@ pub(super) struct Cache {
     /// The number of subscriptions that this opening has loaded or created.
     created_count: u64,
     pub evictions: Evictions,
+    packs: PackSet,
+    loose_rows: LooseRows,
     /// `None` until it is needed.
     row_index: Option<RowIndex>,
     scan: Option<Scan>,
@@ -75,9 +83,13 @@ impl Cache {
         cache.needs_purge = legacy_position.is_some();
         cache.erased_position =
             legacy_position.or(load_row(storage, Table::ClientState, ERASED_POSITION_KEY)?).unwrap_or_default();
-        let has_progress = cache.load_subscriptions(storage)?;
+        let packs = PackSet::load(storage)?;
+        let has_corrupt_pack = packs.is_none();
+        cache.packs = packs.unwrap_or_default();
+        let has_progress = cache.load_subscriptions(storage)? && !has_corrupt_pack;
         // Under another salt, the keys of the lost marks are unknown.
-        if storage.has_lost_rows() || (salt.is_none() && storage.get(Table::ClientState, SALT_KEY) != Ok(None)) {
+        let has_other_salt = salt.is_none() && storage.get(Table::ClientState, SALT_KEY) != Ok(None);
+        if storage.has_lost_rows() || has_corrupt_pack || has_other_salt {
             cache.lost_marks.insert_all_keys(storage)?;
         }
         if salt.is_none() {
@@ -114,6 +126,7 @@ impl Cache {
                 storage.delete(Table::Subscribed, &[slot.0])?;
             }
         }
+        self.delete_packs(storage, |pack| !access.can_read(&pack.collection))?;
         for table in [Table::Subscribed, Table::Cache] {
             self.visit_entries(storage, table, |cache, storage, entry| {
                 if access.can_read_key(&entry.key) {
@@ -221,12 +234,18 @@ impl Cache {
                 Ok(())
             })?;
         }
+        for id in Vec::from_iter(self.packs.iter_packs().map(|(id, _)| id)) {
+            let entries = self.load_live_entries(storage, id, pack::RecordSet::MAX)?;
+            keys.extend(entries.into_iter().filter(&is_included).map(|entry| entry.key));
+        }
         Ok(keys)
     }
 
     fn restart_subscriptions(&mut self, storage: &mut dyn Storage) -> Result<(), StorageError> {
         self.subscriptions.values_mut().for_each(Subscription::reset_progress);
-        self.stored_mask = 0;
+        (self.stored_mask, self.loose_rows) = Default::default();
+        self.delete_packs(storage, |_| true)?;
+        self.clear_table(storage, Table::LiveRecords)?;
         self.clear_table(storage, Table::Subscribed)
     }
 }

@@ -159,7 +159,7 @@ impl Cache {
         self.stop_subscription(storage, slot).map(|()| slot)
     }
 
-    fn stop_subscription(&mut self, storage: &mut dyn Storage, slot: Slot) -> Result<(), StorageError> {
+    pub(super) fn stop_subscription(&mut self, storage: &mut dyn Storage, slot: Slot) -> Result<(), StorageError> {
         let failed_load_count = self.subscriptions[&slot].overflow.failed_load_count + 1;
         self.release_entries(storage, slot)?;
         self.get_subscription_mut(slot).record_overflow(failed_load_count);
@@ -209,6 +209,10 @@ impl Cache {
             }
             Ok(())
         })?;
+        for (slot, size) in &mut sizes {
+            let packs = self.packs.iter_packs().map(|(_, pack)| pack);
+            *size += packs.map(|pack| pack.measure_records(pack.find_held_records(slot.mask()))).sum::<u64>();
+        }
         Ok(sizes)
     }
 

@@ -1,4 +1,5 @@
-//! The order of the cached records. Row keys are hashes, so it is built by a [scan](super::scan), and kept in memory.
+//! The order of the cached records outside [packs](super::pack). Row keys are hashes, so it is built by a
+//! [scan](super::scan), and kept in memory.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
@@ -16,7 +17,7 @@ use crate::work_budget::WorkBudget;
 /// An app may define any number of indexes over time, but uses few.
 pub const MAX_INDEX_COUNT: usize = 32;
 
-/// Has the rows of every cached record, and possibly outdated ones.
+/// Has the rows of every such record, and possibly outdated ones.
 #[derive(Debug, Default)]
 pub(super) struct RowIndex {
     by_collection: BTreeMap<String, BTreeSet<IndexCursor>>,
@@ -94,6 +95,9 @@ impl Cache {
             return Ok(false);
         }
         let Some(definition) = definition else { return Ok(true) };
+        if !self.index_packs(storage, definition, budget)? {
+            return Ok(false);
+        }
         while !budget.is_spent() {
             let Some(id) = self.row_index.as_mut().and_then(|index| index.find_unread_id(definition)) else {
                 return Ok(true);
@@ -116,8 +120,26 @@ impl Cache {
         previous: Option<&IndexCursor>,
     ) -> Result<Option<IndexCursor>, StorageError> {
         self.index_rows(storage, range.selector.index(), &mut WorkBudget::create_unlimited())?;
-        let rows = self.row_index.as_ref().and_then(|row_index| row_index.get_rows(&range.selector));
-        Ok(rows.and_then(|rows| range.find_next_row(previous, |interval| rows.range(interval).cloned())))
+        let rows = [self.find_next_unpacked_row(range, previous), self.packs.find_next_row(range, previous)];
+        Ok(rows.into_iter().flatten().min_by(|left, right| range.order.compare(left, right)))
+    }
+
+    /// As [`Self::list_row_keys`] for all of `selector`, without the records in packs.
+    pub(super) fn list_unpacked_keys(
+        &mut self,
+        storage: &mut dyn Storage,
+        selector: &Selector,
+    ) -> Result<Vec<RecordKey>, StorageError> {
+        self.index_rows(storage, selector.index(), &mut WorkBudget::create_unlimited())?;
+        let range = PageRange::from_selector(selector.clone());
+        let find_next_row = |previous: Option<&IndexCursor>| self.find_next_unpacked_row(&range, previous);
+        let rows = std::iter::successors(find_next_row(None), |row| find_next_row(Some(row)));
+        Ok(rows.map(|row| selector.create_key(&row.id)).collect())
+    }
+
+    fn find_next_unpacked_row(&self, range: &PageRange, previous: Option<&IndexCursor>) -> Option<IndexCursor> {
+        let rows = self.row_index.as_ref()?.get_rows(&range.selector)?;
+        range.find_next_row(previous, |interval| rows.range(interval).cloned())
     }
 
     /// Returns the key of each row of `range`, as [`Self::find_next_row`] yields them.
@@ -144,6 +166,6 @@ impl Cache {
             self.row_index.iter().flat_map(|row_index| &row_index.by_collection).flat_map(|(collection, rows)| {
                 rows.iter().map(|row| RecordKey { collection: collection.clone(), id: row.id.clone() })
             });
-        Ok(keys.filter(is_included).collect())
+        Ok(keys.chain(self.iter_packed_keys(|_| true)).filter(is_included).collect())
     }
 }

@@ -62,8 +62,7 @@ impl Cache {
                 row_keys = row_keys.into_iter().merge(evictable_keys).take(KEYS_PER_LISTING).collect();
             }
             if row_keys.is_empty() {
-                self.stored_mask = scan.stored_mask;
-                self.scan = None;
+                self.scan_packs(storage, budget)?;
             }
             for row_key in row_keys {
                 if row_key.len() == ROW_KEY_BYTES {
@@ -76,6 +75,18 @@ impl Cache {
                     break;
                 }
             }
+        }
+        Ok(())
+    }
+
+    /// Ends the scan, unless a pack has records to release.
+    fn scan_packs(&mut self, storage: &mut dyn Storage, budget: &mut WorkBudget) -> Result<(), StorageError> {
+        self.scan.iter_mut().for_each(|scan| scan.builds_index = false);
+        if !self.release_next_pack(storage, budget)?
+            && let Some(scan) = self.scan.take()
+        {
+            let masks = self.packs.iter_packs().map(|(_, pack)| pack.get_subscription_mask());
+            self.stored_mask = masks.fold(scan.stored_mask, |union, mask| union | mask);
         }
         Ok(())
     }
@@ -99,6 +110,7 @@ impl Cache {
         }
         if entry.subscription_mask & self.get_active_mask() != 0 {
             self.record_stored_mask(entry.subscription_mask);
+            self.loose_rows.insert_entry(&entry);
         } else if entry.subscription_mask != 0 {
             self.store_entry(storage, &entry, CacheEntry { subscription_mask: 0, ..entry.clone() })?;
             budget.record_stored_row(entry.get_value_size());

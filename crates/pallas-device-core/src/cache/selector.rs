@@ -121,7 +121,7 @@ pub struct PageRange {
     pub last: Option<IndexCursor>,
 }
 
-type Interval = (Bound<IndexCursor>, Bound<IndexCursor>);
+pub(super) type Interval = (Bound<IndexCursor>, Bound<IndexCursor>);
 
 impl PageRange {
     /// Returns the range of all rows of `selector`.
@@ -155,12 +155,12 @@ impl PageRange {
         self.after.as_ref().is_none_or(|after| self.order.compare(row, after).is_gt()) && !self.is_past_end(row)
     }
 
-    fn is_past_end(&self, row: &IndexCursor) -> bool {
+    pub(super) fn is_past_end(&self, row: &IndexCursor) -> bool {
         self.last.as_ref().is_some_and(|last| self.order.compare(row, last).is_gt())
     }
 
     /// Returns the intervals that hold the selection's rows past `after`, in `order`. None of them is inverted.
-    fn list_intervals(&self, after: Option<&IndexCursor>) -> Vec<Interval> {
+    pub(super) fn list_intervals(&self, after: Option<&IndexCursor>) -> Vec<Interval> {
         let create_term_row = |term: &IndexTerm| IndexCursor { term: term.clone(), id: String::new() };
         let mut ranges = match &self.selector {
             Selector::Prefix { prefix, .. } => {

@@ -9,7 +9,7 @@ use pallas_wire::query::Selection;
 
 use super::format::load_progress_row;
 use super::subscription::{Phase, Progress, TEXT_MATCHING_RELEASE};
-use super::{Cache, CacheEntry, CachedState, PageRange, RecordWrite, Selector, Slot, Snapshot, Subscription};
+use super::{Cache, CacheEntry, CachedState, RecordWrite, Selector, Slot, Snapshot, Subscription};
 use crate::rows::{load_row, store_row};
 use crate::storage::{Storage, StorageError, Table};
 use crate::work_budget::WorkBudget;
@@ -198,7 +198,7 @@ impl Cache {
     ) -> Result<(), StorageError> {
         let Some(progress) = self.subscriptions[&slot].progress.clone() else { return Ok(()) };
         let is_current = !has_updates && has_stored_all_pages(storage, slot)?;
-        if is_current || self.store_with_eviction(storage, Table::Subscribed, &[slot.0], &progress)? {
+        if is_current || self.store_row(storage, Table::Subscribed, &[slot.0], &progress, true)? {
             return Ok(());
         }
         self.abandon_subscription(storage, slot.mask())?;
@@ -262,18 +262,24 @@ impl Cache {
     }
 
     /// Overwrites the copies that only a subscription shows to be outdated, before that subscription ends.
-    fn store_inferred_states(&mut self, storage: &mut dyn Storage) -> Result<(), StorageError> {
-        self.visit_entries(storage, Table::Cache, |cache, storage, entry| {
-            let inferred = cache.infer_state(entry.clone());
-            if inferred.state == entry.state { Ok(()) } else { cache.store_entry(storage, &entry, inferred) }
-        })
+    fn store_inferred_states(&mut self, storage: &mut dyn Storage, selector: &Selector) -> Result<(), StorageError> {
+        for key in self.list_unpacked_keys(storage, selector)? {
+            let Some(entry) = self.load_stored_entry(storage, &key)? else { continue };
+            let inferred = self.infer_state(entry.clone());
+            if inferred.state != entry.state {
+                self.store_entry(storage, &entry, inferred)?;
+            }
+        }
+        Ok(())
     }
 
     /// Resets a subscription. The scan makes its records evictable, in later transactions if there are many.
     fn end_subscription(&mut self, storage: &mut dyn Storage, slot: Slot) -> Result<(), StorageError> {
         let state = self.subscriptions[&slot].get_complete_state();
-        if state.is_some_and(|(selector, _)| selector.index().is_none()) {
-            self.store_inferred_states(storage)?;
+        if let Some(selector) =
+            state.map(|(selector, _)| selector.clone()).filter(|selector| selector.index().is_none())
+        {
+            self.store_inferred_states(storage, &selector)?;
         }
         let budget = WorkBudget::create_slice(storage);
         self.start_release(storage, slot, budget)
@@ -286,11 +292,10 @@ impl Cache {
         selector: &Selector,
         position: WritePosition,
     ) -> Result<(), StorageError> {
-        let range = PageRange::from_selector(selector.clone());
-        let mut previous_row = None;
-        while let Some(row) = self.find_next_row(storage, &range, previous_row.as_ref())? {
-            let key = selector.create_key(&previous_row.insert(row).id);
-            if self.load_entry(storage, &key)?.snapshot.position > position {
+        let mut keys = self.list_unpacked_keys(storage, selector)?;
+        keys.extend(self.list_newer_packed_keys(selector.collection(), position));
+        for key in keys {
+            if self.load_stored_entry(storage, &key)?.is_some_and(|entry| entry.snapshot.position > position) {
                 self.update_entry(storage, &key, |_| ())?;
             }
         }

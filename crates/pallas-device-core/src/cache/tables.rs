@@ -27,7 +27,18 @@ impl Cache {
         storage: &mut dyn Storage,
         key: &RecordKey,
     ) -> Result<Option<CacheEntry>, StorageError> {
-        self.load_row_entry(storage, &self.compute_row_key(key))
+        match self.load_packed_entry(storage, key)? {
+            None => self.load_row_entry(storage, &self.compute_row_key(key)),
+            Some(entry) => Ok(Some(self.remove_obsolete_bits(entry))),
+        }
+    }
+
+    pub(super) fn load_loose_entry(
+        &mut self,
+        storage: &mut dyn Storage,
+        row_key: &[u8],
+    ) -> Result<Option<CacheEntry>, StorageError> {
+        self.load_table_row(storage, Table::Subscribed, row_key)
     }
 
     pub(super) fn load_row_entry(
@@ -35,12 +46,13 @@ impl Cache {
         storage: &mut dyn Storage,
         row_key: &[u8],
     ) -> Result<Option<CacheEntry>, StorageError> {
-        match self.load_table_row(storage, Table::Subscribed, row_key)? {
+        match self.load_loose_entry(storage, row_key)? {
             None => self.load_table_row(storage, Table::Cache, row_key),
             entry => Ok(entry),
         }
     }
 
+    /// Omits the entries in packs.
     pub(super) fn visit_entries(
         &mut self,
         storage: &mut dyn Storage,
@@ -65,30 +77,39 @@ impl Cache {
     ) -> Result<(), StorageError> {
         let row_key = self.compute_row_key(&entry.key);
         let requested_mask = entry.subscription_mask;
+        let was_packed = self.packs.find_record(&entry.key).is_some();
         self.unstored_marks.remove(&row_key);
         self.record_stored_mask(requested_mask);
         loop {
             // New marks or a newer position are not worth the deletion of any record.
             if entry.has_state_of(previous) && !entry.is_empty() {
-                let table = if entry.subscription_mask == 0 { Table::Cache } else { Table::Subscribed };
-                match storage.put(table, &row_key, &FORMAT.encode(&entry)) {
-                    Err(StorageError::Full) => self.retain_marks(storage, row_key, &entry)?,
-                    result => result?,
+                let is_stored = match entry.subscription_mask {
+                    0 => self.store_row(storage, Table::Cache, &row_key, &entry, false)?,
+                    _ => self.store_subscribed_entry(storage, &row_key, &entry, false)?,
+                };
+                if !is_stored {
+                    return self.retain_marks(storage, row_key, &entry);
                 }
+                self.row_index.iter_mut().filter(|_| was_packed).for_each(|row_index| row_index.insert_entry(&entry));
                 return Ok(());
             }
             if entry.subscription_mask == 0 {
                 if previous.subscription_mask != 0 {
                     storage.delete(Table::Subscribed, &row_key)?;
+                    self.packs.remove_record(storage, &entry.key)?;
                 }
-                break self.store_evictable_entry(storage, &row_key, &mut entry)?;
+                break self.store_evictable_entry(storage, &row_key, &mut entry, true)?;
             }
-            if self.store_with_eviction(storage, Table::Subscribed, &row_key, &entry)? {
-                break storage.delete(Table::Cache, &row_key)?;
+            if self.store_subscribed_entry(storage, &row_key, &entry, true)? {
+                // The rewrite of its pack may have stopped the subscriptions, and made the entry evictable.
+                if entry.subscription_mask & self.get_active_mask() != 0 {
+                    storage.delete(Table::Cache, &row_key)?;
+                }
+                break;
             }
             entry.subscription_mask &= !self.abandon_subscription(storage, entry.subscription_mask)?.mask();
         }
-        let is_changed = entry.state != previous.state || entry.subscription_mask != requested_mask;
+        let is_changed = entry.state != previous.state || entry.subscription_mask != requested_mask || was_packed;
         if let Some(row_index) = self.row_index.as_mut().filter(|_| is_changed) {
             row_index.remove_entry(previous);
             row_index.insert_entry(&entry);
@@ -110,12 +131,12 @@ impl Cache {
                 entry.subscription_mask &= self.get_active_mask();
                 if entry.subscription_mask == 0 {
                     self.delete_rows(storage, Table::Subscribed, [(row_key, Some(&entry))])?;
-                } else if !self.store_with_eviction(storage, Table::Subscribed, &row_key, &entry)? {
+                } else if !self.store_row(storage, Table::Subscribed, &row_key, &entry, true)? {
                     return Ok(false);
                 }
             }
         }
-        Ok(true)
+        self.clear_packed_bits(storage, slot)
     }
 
     /// Returns the slots of the subscriptions that hold records. Any other bit of a stored mask is obsolete.
@@ -164,18 +185,19 @@ impl Cache {
         self.lost_marks.insert_keys(storage, (entry.marks.version.0 > 0).then_some(row_key).as_slice())
     }
 
-    /// Returns whether `row` fits into `table` after evicting as many other entries as needed.
-    pub(super) fn store_with_eviction(
+    /// Returns whether `row` fits into `table`. If `may_evict`, it evicts as many other entries as needed.
+    pub(super) fn store_row(
         &mut self,
         storage: &mut dyn Storage,
         table: Table,
         row_key: &[u8],
         row: &impl serde::Serialize,
+        may_evict: bool,
     ) -> Result<bool, StorageError> {
         let (encoded, mut sample_count) = (FORMAT.encode(row), EVICTION_SAMPLE_COUNT);
         loop {
             match storage.put(table, row_key, &encoded) {
-                Err(StorageError::Full) if !storage.may_fit_after_eviction(table, row_key, &encoded) => {
+                Err(StorageError::Full) if !may_evict || !storage.may_fit_after_eviction(table, row_key, &encoded) => {
                     return Ok(false);
                 }
                 Err(StorageError::Full) if self.evict_entries(storage, row_key, sample_count)? => sample_count *= 2,
@@ -200,10 +222,7 @@ impl Cache {
         if table == Table::Subscribed && self.stored_mask == 0 {
             return Ok(None);
         }
-        let mut entry = load_entry_row(storage, table, row_key)?;
-        if let Some(entry) = entry.as_mut().filter(|entry| entry.subscription_mask & self.get_active_mask() != 0) {
-            entry.subscription_mask &= self.get_active_mask();
-        }
+        let entry = load_entry_row(storage, table, row_key)?.map(|entry| self.remove_obsolete_bits(entry));
         if entry.is_none() && storage.get(table, row_key) != Ok(None) {
             self.delete_rows(storage, table, [(row_key.to_vec(), None)])?;
             if table == Table::Subscribed {
@@ -213,12 +232,36 @@ impl Cache {
         Ok(entry)
     }
 
+    /// An entry that only ended subscriptions have held keeps their bits, which say in which table it is.
+    fn remove_obsolete_bits(&self, mut entry: CacheEntry) -> CacheEntry {
+        if entry.subscription_mask & self.get_active_mask() != 0 {
+            entry.subscription_mask &= self.get_active_mask();
+        }
+        entry
+    }
+
+    /// Returns false if `entry` does not fit.
+    fn store_subscribed_entry(
+        &mut self,
+        storage: &mut dyn Storage,
+        row_key: &RowKey,
+        entry: &CacheEntry,
+        may_evict: bool,
+    ) -> Result<bool, StorageError> {
+        if !self.store_row(storage, Table::Subscribed, row_key, entry, may_evict)? {
+            return self.replace_packed_entry(storage, entry);
+        }
+        self.loose_rows.insert_entry(entry);
+        self.packs.remove_record(storage, &entry.key).map(|()| true)
+    }
+
     /// Makes the state of `entry` unknown if it does not fit.
-    fn store_evictable_entry(
+    pub(super) fn store_evictable_entry(
         &mut self,
         storage: &mut dyn Storage,
         row_key: &RowKey,
         entry: &mut CacheEntry,
+        may_evict: bool,
     ) -> Result<(), StorageError> {
         if entry.state.value().is_some_and(|value| value.len() > MAX_EVICTABLE_VALUE_BYTES) {
             entry.forget_state();
@@ -227,7 +270,7 @@ impl Cache {
         if entry.is_empty() {
             return storage.delete(Table::Cache, row_key);
         }
-        if !self.store_with_eviction(storage, Table::Cache, row_key, &*entry)? {
+        if !self.store_row(storage, Table::Cache, row_key, &*entry, may_evict)? {
             if !entry.marks.is_empty() {
                 self.retain_marks(storage, *row_key, entry)?;
             }

@@ -117,6 +117,13 @@ impl Client {
             erased_versions.extend(marker.erased_positions);
         }
         let keys = self.find_erased_copies(storage, &positions, &erased_versions)?;
+        // A pack keeps the copies that newer states have replaced, and has no index of their versions.
+        let may_be_erased =
+            |key: &RecordKey| !erased_versions.is_empty() || positions.contains_key(&compute_key_digest(key));
+        if keys.is_empty() && !self.cache.purge_packs(storage, may_be_erased)? {
+            self.erasure_poll.next_time = Instant::default();
+            return Ok(());
+        }
         // Only a page that has made no progress waits for `RETRY_INTERVAL`.
         if keys != self.erasure_poll.outdated_keys || keys.is_empty() && (page.next.is_some() || !page.items.is_empty())
         {

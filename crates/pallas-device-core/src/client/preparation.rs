@@ -1,6 +1,7 @@
 //! Builds the indexes that a page needs in slices, so that other requests run in between.
 
 use pallas_wire::index::IndexDefinition;
+use pallas_wire::query::Query;
 use pallas_wire::time::Instant;
 
 use super::Client;
@@ -10,7 +11,15 @@ use crate::work_budget::WorkBudget;
 use crate::{ClientError, Read, ReadId};
 
 impl Client {
-    pub fn start_read(&mut self, now: Instant, storage: &mut dyn Storage, read: Read) -> Result<ReadId, StorageError> {
+    pub fn start_read(
+        &mut self,
+        now: Instant,
+        storage: &mut dyn Storage,
+        mut read: Read,
+    ) -> Result<ReadId, StorageError> {
+        if let Query::List { limit, .. } | Query::Index { limit, .. } = &mut read.query {
+            *limit = self.cache.get_max_page_items().min(*limit);
+        }
         let read_id = self.reads.allocate_id();
         // While other reads wait, the transaction's one slice is theirs.
         let mut budget = if self.unprepared_reads.is_empty() {
@@ -26,7 +35,7 @@ impl Client {
         Ok(read_id)
     }
 
-    /// Works for one slice, and returns whether a read still waits.
+    /// Works for one slice, and returns whether more is due.
     pub(super) fn continue_preparation(
         &mut self,
         now: Instant,
@@ -43,7 +52,9 @@ impl Client {
         if self.has_unapplied_erasures() {
             self.cache.index_rows(storage, None, &mut budget)?;
         }
-        self.cache.continue_scan(storage, &mut budget).map(|()| false)
+        self.cache.continue_scan(storage, &mut budget)?;
+        self.cache.continue_packing(storage, &mut budget)?;
+        Ok(self.cache.is_packing_due(storage))
     }
 
     /// Indexes the cache and the outbox by id and by `definition`, and returns whether `budget` sufficed.

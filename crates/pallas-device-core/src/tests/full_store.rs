@@ -6,6 +6,7 @@ use pallas_wire::collection::INDEX_COLLECTION;
 use pallas_wire::index::IndexCondition;
 use pallas_wire::query::{Query, Selection};
 use pallas_wire::write::Change;
+use rand::Rng;
 use serde_json::{Value, json};
 
 use super::fixture::{COLLECTION, Fixture, create_change, create_key};
@@ -13,9 +14,15 @@ use super::subscriptions::{list_records, subscribe_to_prefix};
 use crate::storage::Table;
 use crate::{ClientError, WriteRequest};
 
+/// The texts are random, so that packs do not make the records much smaller.
 fn save_records(fixture: &mut Fixture, prefix: &str, record_count: usize) {
     for index in 0..record_count {
-        fixture.server.save_change(create_change(&format!("{prefix}{index}"), Put, json!({"text": "x".repeat(100)})));
+        let text = String::from_iter((1..100).map(|_| fixture.rng.random_range('#'..='~')).filter(|&c| c != '\\'));
+        fixture.server.save_change(create_change(
+            &format!("{prefix}{index}"),
+            Put,
+            json!({"text": format!("x{text}")}),
+        ));
     }
     fixture.send_notice();
 }

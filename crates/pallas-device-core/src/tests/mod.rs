@@ -8,6 +8,7 @@ mod deletions;
 mod erasure;
 mod fixture;
 mod full_store;
+mod packs;
 mod power_loss;
 mod read_marks;
 mod reads;

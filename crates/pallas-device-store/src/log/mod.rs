@@ -89,7 +89,7 @@ fn count_new_writes(changes: &Changes) -> usize {
 /// and a subscription must change together with its records.
 fn is_mirrored_part_independent(changes: &Changes) -> bool {
     changes.iter().all(|(row_key, value)| match get_table(row_key) {
-        Some(Table::Cache | Table::Subscribed) => false,
+        Some(Table::Cache | Table::Subscribed | Table::LiveRecords) => false,
         _ => value.is_some() || !is_mirrored(row_key),
     })
 }

@@ -109,7 +109,7 @@ impl Store {
             cap_bytes: quota.cap_bytes,
             used_bytes: quota.get_used_bytes(),
             outbox_bytes: quota.sum_table_bytes(&[Table::Outbox]),
-            cache_bytes: quota.sum_table_bytes(&[Table::Cache, Table::Subscribed]),
+            cache_bytes: quota.sum_table_bytes(&[Table::Cache, Table::Subscribed, Table::LiveRecords]),
             fragment_bytes: quota.sum_table_bytes(&[Table::Tail, Table::Fragments, Table::FragmentStamps]),
             fsync_count: self.files.counters.fsync_count.get(),
             flash_bytes: self.files.counters.flash_bytes.get(),
