@@ -45,12 +45,24 @@ impl ServerHandle {
         &self,
         is_committed: impl Fn(&ServerStatus) -> bool,
     ) -> Result<bool, ServerStopped> {
-        let poll_status = async {
-            while !is_committed(&self.get_status().await?) {
-                tokio::time::sleep(POLL_INTERVAL).await;
-            }
-            Ok(true)
-        };
-        tokio::time::timeout(COMMIT_TIMEOUT, poll_status).await.unwrap_or(Ok(false))
+        poll_until_timeout(async || Ok(is_committed(&self.get_status().await?))).await
     }
+
+    /// The same for a condition that the status does not show.
+    pub(crate) async fn wait_until(
+        &self,
+        is_committed: impl Fn(&mut Server, Instant) -> bool + Copy + Send + 'static,
+    ) -> Result<bool, ServerStopped> {
+        poll_until_timeout(async || self.call(is_committed).await).await
+    }
+}
+
+async fn poll_until_timeout(is_done: impl AsyncFn() -> Result<bool, ServerStopped>) -> Result<bool, ServerStopped> {
+    let poll_condition = async {
+        while !is_done().await? {
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+        Ok(true)
+    };
+    tokio::time::timeout(COMMIT_TIMEOUT, poll_condition).await.unwrap_or(Ok(false))
 }

@@ -41,6 +41,11 @@ pub enum AdminError {
     RevocationTimeout,
     #[error("too few voters are online to store the format level; bring more devices online, and repeat the command")]
     FormatLevelTimeout,
+    #[error(
+        "the site has not stored the rekey order yet; bring more devices online, and repeat the command on the server that \
+         is serving"
+    )]
+    RekeyTimeout,
     #[error("the erasure is not signed by the fleet key or by an unrevoked administrator of this site")]
     UnauthorizedErasure,
     #[error(transparent)]

@@ -47,6 +47,7 @@ pub(super) enum AdminRequest {
     CloseBranches,
     RequireClosedBranches,
     SetRestorePolicy(pallas_wire::status::archive::RestorePolicy),
+    ApplyRekeyOrder(pallas_codec::rekey::RekeyOrder),
 }
 
 /// Writes the length of the encoded `message` as 4 little-endian bytes, then the encoding.

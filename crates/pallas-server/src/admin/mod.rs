@@ -12,6 +12,7 @@ mod local_salvage;
 mod message;
 mod reads;
 pub mod record_history;
+mod rekey;
 mod restore_policy;
 mod revocation;
 mod service;

@@ -21,6 +21,7 @@ use super::local_salvage::LocalSalvage;
 use super::message::{AdminRequest, read_message, write_message};
 use super::reads::StoreReader;
 use super::record_history::{compare_changes, is_value_logged, list_fingerprints, read_values, summarize_records};
+use super::rekey::apply_rekey_order;
 use super::restore_policy::set_restore_policy;
 use super::revocation;
 use super::serving::ServingServer;
@@ -106,6 +107,9 @@ impl AdminService {
                 }
                 AdminRequest::RevokeKey(revocation) => {
                     send_response(stream, self.runtime.block_on(revocation::revoke_key(&self.server, *revocation)))
+                }
+                AdminRequest::ApplyRekeyOrder(order) => {
+                    send_response(stream, self.runtime.block_on(apply_rekey_order(&self.server, order)))
                 }
                 AdminRequest::RaiseFormatLevel => {
                     send_response(stream, self.runtime.block_on(raise_format_level(&self.server)))

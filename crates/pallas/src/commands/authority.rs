@@ -4,6 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::Context;
 use clap::Args;
+use pallas_codec::rekey::RekeyOrder;
 use pallas_codec::signing::PublicKey;
 use pallas_net::Credential;
 use pallas_net::fleet::FleetDirectory;
@@ -55,6 +56,14 @@ impl Authority {
             Self::Fleet { fleet, site } => fleet.sign_revocation(site, key)?,
             Self::Administrator { credential, .. } => credential.sign_revocation(key)?,
         })
+    }
+
+    /// Returns a new data key that leaves out `revoked_key`, if this is the fleet key and has given that one a data key.
+    pub fn sign_rekey_order(&self, revoked_key: PublicKey) -> anyhow::Result<Option<RekeyOrder>> {
+        let Self::Fleet { fleet, site } = self else { return Ok(None) };
+        let is_due =
+            self.list_issued()?.iter().any(|subject| subject.key == revoked_key && subject.role.has_data_key());
+        Ok(is_due.then(|| fleet.sign_rekey_order(site, Some(revoked_key))).transpose()?)
     }
 
     pub fn sign_erasure(&self, target: ErasureTarget) -> anyhow::Result<ErasureOrder> {

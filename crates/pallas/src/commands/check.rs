@@ -8,6 +8,8 @@ use bytesize::ByteSize;
 use clap::Args;
 use pallas_server::admin::AdminClient;
 use pallas_server_core::archive::status::{Advice, Coverage, DrillOutcome, DrillReport, ReadinessReport, Verdict};
+use pallas_status::finding::Finding;
+use pallas_status::keys::describe_key_problems;
 use serde::Serialize;
 
 /// The exit codes that Nagios-style monitoring expects.
@@ -33,17 +35,21 @@ struct CheckReport {
     readiness: ReadinessReport,
     /// The connected devices whose release is too old to save writes or supply fragments.
     refused_devices: Vec<Arc<str>>,
+    /// A rekey that is due, and the spares that cannot open the current key.
+    key_problems: Vec<Finding>,
 }
 
 impl CheckArguments {
     pub fn run_check(self) -> ! {
         let fetch_report = |server: &mut AdminClient| {
             let mut readiness = server.check_readiness()?;
-            let refused_devices = server.get_status()?.releases.refused_devices;
-            if readiness.verdict == Verdict::Ready && !refused_devices.is_empty() {
+            let status = server.get_status()?;
+            let (refused_devices, key_problems) =
+                (status.releases.refused_devices, describe_key_problems(&status.keys));
+            if readiness.verdict == Verdict::Ready && !(refused_devices.is_empty() && key_problems.is_empty()) {
                 readiness.verdict = Verdict::AtRisk;
             }
-            Ok(CheckReport { readiness, refused_devices })
+            Ok(CheckReport { readiness, refused_devices, key_problems })
         };
         self.run_request(fetch_report, print_readiness, |report| match report.readiness.verdict {
             Verdict::Ready => EXIT_OK,
@@ -78,7 +84,7 @@ impl CheckArguments {
     }
 }
 
-fn print_readiness(CheckReport { readiness: report, refused_devices }: &CheckReport) {
+fn print_readiness(CheckReport { readiness: report, refused_devices, key_problems }: &CheckReport) {
     println!(
         "{}\n",
         match report.verdict {
@@ -89,6 +95,8 @@ fn print_readiness(CheckReport { readiness: report, refused_devices }: &CheckRep
                 "At risk: the devices may lack writes that the server has yet to salvage.",
             Verdict::AtRisk if report.advice.is_empty() && !refused_devices.is_empty() =>
                 "At risk: some devices are too old to save their writes.",
+            Verdict::AtRisk if report.advice.is_empty() && !key_problems.is_empty() =>
+                "At risk: the site's data key needs the attention of headquarters.",
             Verdict::AtRisk => "At risk: a spare could rebuild this site now, but the margin is too small.",
             Verdict::Blocked => "Blocked: a spare would have to wait for absent or sleeping devices.",
         }
@@ -113,6 +121,7 @@ fn print_readiness(CheckReport { readiness: report, refused_devices }: &CheckRep
     if !refused_devices.is_empty() {
         println!("\nUpgrade these devices, which are too old to take part: {}.", refused_devices.join(", "));
     }
+    key_problems.iter().for_each(|finding| println!("\n{} {}", finding.headline, finding.details.join(" ")));
     if report.advises_records_policy() {
         println!(
             "\nWith `pallas site set restore-policy records`, a spare would serve about {} min sooner, and copy the \

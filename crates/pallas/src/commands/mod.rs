@@ -11,6 +11,7 @@ mod fleet;
 mod import;
 mod invite;
 mod network_options;
+mod rekey;
 mod restore;
 mod revocation_target;
 mod revoke;

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use clap::Subcommand;
 use pallas_net::fleet::FleetDirectory;
 
+use super::rekey::RekeyArguments;
 use super::site_settings::SiteSetting;
 use super::upgrade::UpgradeArguments;
 
@@ -29,6 +30,8 @@ pub enum SiteCommand {
     },
     /// Let a running site use the storage formats of this release, which older spares cannot rebuild
     Upgrade(UpgradeArguments),
+    /// Replace the site's data key, so that revoked servers and replicas cannot read later writes
+    Rekey(RekeyArguments),
     /// Change a setting of a running site. The devices store it, so every spare follows it
     #[command(subcommand)]
     Set(SiteSetting),
@@ -38,6 +41,7 @@ impl SiteCommand {
     pub fn run(self) -> anyhow::Result<()> {
         match self {
             Self::Upgrade(arguments) => arguments.run(),
+            Self::Rekey(arguments) => arguments.run(),
             Self::Set(setting) => setting.run(),
             Self::Init { credential, data_dir } => {
                 pallas_server::runtime::initialize_site(&credential, &data_dir)?;
