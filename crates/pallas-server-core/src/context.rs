@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use pallas_codec::signing::PublicKey;
 use pallas_wire::acceptor_message::{AcceptorRequest, DeviceReport};
+use pallas_wire::access_point::AccessPoint;
 use pallas_wire::airtime::ByteCost;
 use pallas_wire::compatibility::Release;
 use pallas_wire::identity::Peer;
@@ -58,6 +59,7 @@ pub(crate) struct Session {
     pub is_key_release_requested: bool,
     /// The older value that the device has reported as retained. Only a rollback may adopt it (rule D3).
     pub retained_value: Option<Arc<RegisterValue>>,
+    pub access_point: AccessPoint,
 }
 
 impl Session {
@@ -76,6 +78,7 @@ impl Session {
             value_timeout_count: 0,
             is_key_release_requested: false,
             retained_value: None,
+            access_point: AccessPoint::default(),
         }
     }
 
@@ -214,7 +217,8 @@ impl RosterContext for Context {
     }
 
     fn set_online(&mut self, connection: ConnectionId, member: Member) {
-        let Session { peer, report, .. } = &self.sessions[&connection];
+        let Session { peer, report, access_point, .. } = &self.sessions[&connection];
+        self.link.scheduler.record_access_point(self.presence.get_holder_id(member), Some(*access_point));
         let report = report.as_ref();
         if let Some(store_id) = report.and_then(|report| report.original_store_id) {
             self.archive.transfer_fragments(
@@ -232,6 +236,7 @@ impl RosterContext for Context {
     }
 
     fn set_offline(&mut self, member: Member) {
+        self.link.scheduler.record_access_point(self.presence.get_holder_id(member), None);
         self.archive.on_offline(self.now, &mut self.presence, &mut self.link, member);
     }
 

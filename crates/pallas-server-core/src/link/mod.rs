@@ -4,6 +4,7 @@
 //! reports the turn's progress and end to [`Link::scheduler`]. All other packets follow the [`LinkPlan`], which the
 //! transport passes to the gate of each device.
 
+pub mod cells;
 mod contention;
 pub mod costs;
 #[cfg(any(test, feature = "simulation"))]
@@ -19,6 +20,7 @@ use pallas_wire::airtime::{ByteCost, CostSample, GatePolicy, LinkLoad, LinkPlan,
 use pallas_wire::stripe::HolderId;
 use pallas_wire::time::Instant;
 
+use self::cells::CellId;
 use self::contention::Contention;
 use self::costs::{LinkCosts, OUTLIER_RATIO};
 use self::queue::TransferQueue;
@@ -61,7 +63,11 @@ impl Link {
         let (transfer, cost) =
             (self.queue.apply_inheritance(now, transfer), self.costs.get_rounded_cost(transfer.holder));
         let blocked_until = self.queue.find_blocked_time(transfer.class);
-        let result = self.scheduler.request_turn(now, TurnRequest::new(transfer, cost), blocked_until);
+        let result = self.scheduler.request_turn(
+            now,
+            TurnRequest::new(transfer, self.get_cell(transfer.holder), cost),
+            blocked_until,
+        );
         match result {
             Ok(_) => self.queue.remove_flow(transfer.class, transfer.flow),
             Err(retry_time) => self.queue.submit_flow(transfer.class, transfer.flow, retry_time),
@@ -94,7 +100,13 @@ impl Link {
     /// Starts a turn of `byte_count` bytes. Its owner ends it with [`AirtimeScheduler::finish_turn`] or
     /// [`AirtimeScheduler::cancel_turn`]. One that it abandons delays others only until its timeout.
     pub fn start_turn(&mut self, now: Instant, grant: Grant, byte_count: u64) -> TurnId {
-        self.scheduler.start_turn(now, TurnRequest::new(grant.transfer, grant.cost), byte_count)
+        let request = TurnRequest::new(grant.transfer, self.get_cell(grant.transfer.holder), grant.cost);
+        self.scheduler.start_turn(now, request, byte_count)
+    }
+
+    /// Each cell has its own turns, so an owner whose transfer must wait can poll for one in another cell.
+    pub fn get_cell(&self, holder: HolderId) -> CellId {
+        self.scheduler.get_cells().get_cell(holder)
     }
 
     /// Raises the transfers of `flow` to `class` for a second. Work of `class` calls this while it waits for `flow`.

@@ -214,7 +214,7 @@ impl Server {
             DeviceMessage::RetainedValue(value) => {
                 self.context.sessions.entry(connection).and_modify(|session| session.retained_value = Some(value));
             }
-            DeviceMessage::AccessPoint(access_point) => tracing::debug!(?access_point, "a device has an access point"),
+            DeviceMessage::AccessPoint(access_point) => self.record_access_point(connection, access_point),
             DeviceMessage::Prefetched(response) => self.standby.on_response(&self.context, connection, response),
             DeviceMessage::Refusal(refusal) => self.handle_refusal(connection, refusal),
             DeviceMessage::Fenced { epoch, body: DeviceBody::Acceptor(AcceptorResponse::Promised(promise)) } => {

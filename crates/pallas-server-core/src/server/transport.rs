@@ -1,5 +1,6 @@
 //! What a server exchanges with its transport about the link, apart from messages.
 
+use pallas_wire::access_point::AccessPoint;
 use pallas_wire::airtime::{BurstProgress, ConnectionMeasurements, CostSample, LinkLoad, LinkPlan};
 use pallas_wire::compatibility::Release;
 use pallas_wire::ids::ConnectionId;
@@ -35,6 +36,15 @@ impl Server {
         }
         if let Some(sample) = measured.cost_sample {
             self.record_link_cost(now, connection, sample);
+        }
+    }
+
+    pub(super) fn record_access_point(&mut self, connection: ConnectionId, access_point: AccessPoint) {
+        self.context.sessions.entry(connection).and_modify(|session| session.access_point = access_point);
+        if let Some(holder) =
+            self.context.find_holder(connection).filter(|&holder| self.context.presence.is_online(holder))
+        {
+            self.context.link.scheduler.record_access_point(holder, Some(access_point));
         }
     }
 

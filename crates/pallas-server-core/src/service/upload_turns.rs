@@ -12,13 +12,14 @@ use pallas_wire::stripe::HolderId;
 use pallas_wire::time::Instant;
 
 use crate::context::Context;
+use crate::link::cells::CellId;
 use crate::link::{Class, Flow, Transfer, TurnId};
 
 /// Below this queue the link is idle, and a turn waits only for the one before it.
 const IDLE_QUEUE_DELAY: Duration = Duration::from_millis(10);
 /// A longer queue delays the next turn at once, because a cell collapses faster than the period adapts.
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(140);
-/// The limit on the periods of all running turns.
+/// The limit on the periods of all running turns of a cell.
 const MAX_PLANNED_DURATION: Duration = Duration::from_millis(180);
 /// The channel accesses of a turn's grant, receipts and acknowledgements.
 const TURN_OVERHEAD: Duration = Duration::from_millis(1);
@@ -100,8 +101,8 @@ pub struct UploadTurns {
     running: BTreeMap<UploadId, RunningTurn>,
     /// The smoothed size of a write after compression.
     bytes_per_write: u64,
-    /// From this time, the next turn leaves enough of the link to other traffic.
-    next_turn_time: Instant,
+    /// From when the next turn of each cell leaves enough of it to other traffic.
+    next_turn_times: BTreeMap<CellId, Instant>,
     pub next_deadline: Option<Instant>,
     /// Set when a turn is due but no upload is ready, so that a shorter period would gain nothing.
     pub was_blocked: bool,
@@ -115,7 +116,7 @@ impl UploadTurns {
             virtual_time: Duration::ZERO,
             running: BTreeMap::new(),
             bytes_per_write: INITIAL_BYTES_PER_WRITE,
-            next_turn_time: Instant::default(),
+            next_turn_times: BTreeMap::new(),
             next_deadline: None,
             was_blocked: false,
         }
@@ -177,29 +178,26 @@ impl UploadTurns {
         is_ready: impl Fn(ConnectionId, &Upload) -> bool,
     ) -> Option<(ConnectionId, Upload, u64)> {
         let now = context.now;
-        let is_idle = self.running.is_empty() && queue_delay < IDLE_QUEUE_DELAY;
-        let congestion_delay = queue_delay.saturating_sub(MAX_QUEUE_DELAY) * 2;
-        let due_time = if is_idle { now } else { self.next_turn_time + congestion_delay };
-        self.next_deadline = Some(due_time).filter(|&time| time > now && self.has_waiting_uploads());
-        if let Some(time) = self.next_deadline {
-            context.link.defer_flow(Class::Backlog, Flow::Upload, time);
-        }
-        // Devices take unequal times to prepare their uploads, which must not all reach the link at once.
-        let on_time = self.running.values().filter(|turn| context.link.scheduler.get_deadline(turn.id) > now);
-        if due_time > now
-            || on_time.map(|turn| turn.airtime).sum::<Duration>().mul_f64(turn_period) >= MAX_PLANNED_DURATION
-        {
-            return None;
-        }
-        let ready = self.order.iter().filter(|(_, id)| is_ready(id.0, &self.waiting[id].1));
-        let get_rank = |(_, id): &&(Duration, UploadId)| self.waiting[id].1.get_rank();
-        let next = ready.clone().find(|entry| get_rank(entry) == 0).or_else(|| ready.min_by_key(get_rank));
-        self.was_blocked |= next.is_none();
-        let &(finish_time, id @ (connection, _)) = next?;
-        let holder = context.find_holder(connection)?;
-        let grant = context.link.poll_grant(now, Transfer::new(Flow::Upload, Class::Backlog, holder));
-        self.next_deadline = grant.err();
-        let (grant, (_, upload)) = (grant.ok()?, self.waiting.remove(&id)?);
+        self.next_deadline = None;
+        let mut due_cells = self.list_due_cells(context, queue_delay, turn_period);
+        let (finish_time, id @ (connection, _), holder, grant) = loop {
+            due_cells.first()?;
+            let is_due = |connection| {
+                context.find_holder(connection).is_some_and(|holder| due_cells.contains(&context.link.get_cell(holder)))
+            };
+            let ready = self.order.iter().filter(|(_, id)| is_ready(id.0, &self.waiting[id].1) && is_due(id.0));
+            let get_rank = |(_, id): &&(Duration, UploadId)| self.waiting[id].1.get_rank();
+            let next = ready.clone().find(|entry| get_rank(entry) == 0).or_else(|| ready.min_by_key(get_rank));
+            self.was_blocked |= next.is_none();
+            let &(finish_time, id) = next?;
+            let holder = context.find_holder(id.0)?;
+            match context.link.poll_grant(now, Transfer::new(Flow::Upload, Class::Backlog, holder)) {
+                Ok(grant) => break (finish_time, id, holder, grant),
+                Err(retry_time) => self.next_deadline = self.next_deadline.into_iter().chain([retry_time]).min(),
+            }
+            due_cells.retain(|&cell| cell != context.link.get_cell(holder));
+        };
+        let (_, upload) = self.waiting.remove(&id)?;
         self.order.remove(&(finish_time, id));
 
         let max_bytes = match upload {
@@ -212,8 +210,31 @@ impl UploadTurns {
         let turn = context.link.start_turn(now, grant, byte_count);
         self.running.insert(id, RunningTurn { id: turn, airtime, known_write_count: upload.count_known_writes() });
         self.virtual_time = self.virtual_time.max(finish_time);
-        self.next_turn_time = now + airtime.min(2 * MAX_BACKLOG_AIRTIME).mul_f64(turn_period);
+        self.next_turn_times.insert(turn.cell, now + airtime.min(2 * MAX_BACKLOG_AIRTIME).mul_f64(turn_period));
         Some((connection, upload, max_bytes))
+    }
+
+    /// Lists the cells that have time for another turn, and sets `next_deadline` for the others.
+    fn list_due_cells(&mut self, context: &mut Context, queue_delay: Duration, turn_period: f64) -> Vec<CellId> {
+        let (now, congestion_delay) = (context.now, queue_delay.saturating_sub(MAX_QUEUE_DELAY) * 2);
+        let mut cells = Vec::from_iter(context.link.scheduler.get_cells().iter_cells());
+        cells.retain(|cell| {
+            let running = self.running.values().filter(|turn| turn.id.cell == *cell);
+            let is_idle = running.clone().next().is_none() && queue_delay < IDLE_QUEUE_DELAY;
+            let due_time = self.next_turn_times.get(cell).copied().unwrap_or_default() + congestion_delay;
+            if due_time > now && !is_idle {
+                self.next_deadline =
+                    self.next_deadline.into_iter().chain([due_time]).min().filter(|_| !self.waiting.is_empty());
+                return false;
+            }
+            // Devices take unequal times to prepare their uploads, which must not all reach the link at once.
+            let on_time = running.filter(|turn| context.link.scheduler.get_deadline(turn.id) > now);
+            on_time.map(|turn| turn.airtime).sum::<Duration>().mul_f64(turn_period) < MAX_PLANNED_DURATION
+        });
+        if let Some(time) = self.next_deadline {
+            context.link.defer_flow(Class::Backlog, Flow::Upload, time);
+        }
+        cells
     }
 
     pub fn finish_turn(&mut self, context: &mut Context, connection: ConnectionId, kind: UploadKind) {
@@ -238,7 +259,8 @@ impl UploadTurns {
     pub fn charge_excess(&mut self, context: &Context, connection: ConnectionId, byte_count: usize, turn_period: f64) {
         let Some(turn) = self.running.get(&(connection, UploadKind::Backlog)) else { return };
         let airtime = context.get_link_cost(connection).get_airtime(byte_count as u64).min(2 * MAX_BACKLOG_AIRTIME);
-        self.next_turn_time = self.next_turn_time + airtime.saturating_sub(turn.airtime).mul_f64(turn_period);
+        let next_turn_time = self.next_turn_times.entry(turn.id.cell).or_default();
+        *next_turn_time = *next_turn_time + airtime.saturating_sub(turn.airtime).mul_f64(turn_period);
     }
 
     pub fn record_turn_size(&mut self, write_count: usize, byte_count: usize) {

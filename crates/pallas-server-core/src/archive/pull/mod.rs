@@ -29,15 +29,17 @@ pub(super) use self::fetch::Fetch;
 pub(super) use self::priority::{FetchReason, Priority};
 use self::requests::{Request, RequestTable};
 use self::transfer::Transfer;
+use self::turns::CellTurns;
 use super::context::Context;
 use super::coverage::Shortfall;
 use super::effect::{JobId, Work, WorkOutput, Workspace};
 use super::manifest::Manifest;
 use super::placement::get_holder_group;
+use crate::link::cells::CellId;
 use crate::link::scheduler::AirtimeScheduler;
 use crate::membership::presence::Presence;
 
-/// The limits on the open and submitted stripes, which are in memory. Those of a less urgent reason do not count.
+/// The limits on the open and submitted stripes, which are in memory. Those of a later tier do not count.
 const MAX_BUFFERED_BYTES: u64 = 96 << 20;
 const MAX_OPEN_STRIPES: usize = 256;
 /// A stripe is scarce if it has fewer online fragments than this to spare.
@@ -56,9 +58,9 @@ struct OpenTransfer {
 pub(super) struct StripeFetcher {
     fetches: BTreeMap<JobId, Fetch>,
     requests: RequestTable,
-    /// The most urgent reason first.
+    /// By [`Priority::get_tier`].
     queued: VecDeque<Transfer>,
-    /// The most urgent reason first, and then the oldest.
+    /// By [`Priority::get_tier`], and then the oldest first.
     open: Vec<OpenTransfer>,
     submitted: BTreeMap<(JobId, Hash), Transfer>,
     /// Whether a stripe has been added since the last [`Self::send_requests`].
@@ -66,10 +68,7 @@ pub(super) struct StripeFetcher {
     /// Whether a stripe or a holder has been added since the last sort.
     needs_sort: bool,
     next_sort_at: Instant,
-    /// The holder that waits for the next turn, and the most that it may be asked for.
-    next_sender: Option<(HolderId, u64)>,
-    /// The number of turns in a row of devices whose rate was not confirmed.
-    probe_count: usize,
+    cell_turns: BTreeMap<CellId, CellTurns>,
     /// The totals of all fetches, from which the size of a turn follows.
     added_bytes: u64,
     received_bytes: u64,
@@ -90,7 +89,8 @@ impl StripeFetcher {
         if self.fetches.values().all(|fetch| fetch.stripe_count == 0) {
             // The quotas of the holders start again.
             self.requests.forget_senders();
-            (self.added_bytes, self.received_bytes, self.next_sender, self.next_sort_at) = (0, 0, None, now);
+            self.cell_turns.clear();
+            (self.added_bytes, self.received_bytes, self.next_sort_at) = (0, 0, now);
         }
         self.fetches.insert(job, Fetch::new(now, workspace));
     }
@@ -121,7 +121,7 @@ impl StripeFetcher {
     pub fn add_stripe(&mut self, job: JobId, stripe: Arc<Stripe>, kept_indexes: Vec<u8>, priority: Priority) {
         self.added_bytes += u64::from(stripe.content.size);
         self.get_fetch_mut(job).stripe_count += 1;
-        let index = self.queued.partition_point(|queued| queued.priority.reason <= priority.reason);
+        let index = self.queued.partition_point(|queued| queued.priority.get_tier() <= priority.get_tier());
         self.queued.insert(index, Transfer::new(job, priority, stripe, kept_indexes));
         (self.needs_sort, self.has_new_stripes) = (true, true);
     }
@@ -133,7 +133,7 @@ impl StripeFetcher {
         let mut transfers = open.chain(self.submitted.values_mut()).chain(&mut self.queued).chain(blocked);
         if let Some(transfer) = transfers.find(|transfer| transfer.get_key() == (job, hash)) {
             transfer.priority = priority;
-            self.open.sort_by_key(|open| open.transfer.priority.reason);
+            self.open.sort_by_key(|open| open.transfer.priority.get_tier());
             self.queued.make_contiguous().sort_by_key(|transfer| transfer.priority);
         }
     }
@@ -232,7 +232,7 @@ impl StripeFetcher {
                 self.record_fault(transfer.job, location.holder);
             }
         }
-        let index = self.queued.partition_point(|queued| queued.priority.reason < transfer.priority.reason);
+        let index = self.queued.partition_point(|queued| queued.priority.get_tier() < transfer.priority.get_tier());
         self.queued.insert(index, transfer);
     }
 
@@ -242,7 +242,7 @@ impl StripeFetcher {
         self.requeue_blocked_stripes(context);
         self.submit_finished_stripes(context);
         while self.open_next_stripe(context) {}
-        while self.start_next_turn(context) {}
+        self.start_turns(context);
         self.fetches.values_mut().for_each(|fetch| fetch.search_blocked_stripes(context));
     }
 
@@ -346,7 +346,7 @@ impl StripeFetcher {
     /// Returns false if the queue is empty or the buffers are full.
     fn open_next_stripe(&mut self, context: &mut Context) -> bool {
         let has_buffer = |next: &mut Transfer| {
-            let is_counted = |transfer: &&Transfer| transfer.priority.reason <= next.priority.reason;
+            let is_counted = |transfer: &&Transfer| transfer.priority.get_tier() <= next.priority.get_tier();
             let open = self.open.iter().map(|open| &open.transfer).filter(is_counted);
             let buffered = open.clone().chain(self.submitted.values().filter(is_counted));
             buffered.map(|transfer| u64::from(transfer.stripe.content.size)).sum::<u64>() < MAX_BUFFERED_BYTES
@@ -362,7 +362,7 @@ impl StripeFetcher {
     }
 
     fn open_stripe(&mut self, context: &mut Context, transfer: Transfer) {
-        let index = self.open.partition_point(|open| open.transfer.priority.reason <= transfer.priority.reason);
+        let index = self.open.partition_point(|open| open.transfer.priority.get_tier() <= transfer.priority.get_tier());
         self.open.insert(index, OpenTransfer { transfer, opened_at_request_id: context.allocate_request_id() });
     }
 

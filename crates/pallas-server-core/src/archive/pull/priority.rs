@@ -46,6 +46,11 @@ impl Priority {
         Self { reason, rank }
     }
 
+    /// A stripe overtakes the open ones of a later tier. Rank 0 is that of the pages, which name further stripes.
+    pub(super) fn get_tier(self) -> (FetchReason, bool, bool) {
+        (self.reason, !self.is_ranked(), self.rank > 0)
+    }
+
     pub(super) fn is_ranked(self) -> bool {
         self.rank < usize::MAX
     }

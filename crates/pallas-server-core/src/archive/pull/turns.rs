@@ -1,14 +1,18 @@
 //! Which holder gets the next turn of a pull, and which fragments it sends.
 
 use std::cmp::Reverse;
+use std::collections::VecDeque;
+use std::time::Duration;
 
 use pallas_wire::airtime::{LONG_SAMPLE_BYTES, SHORT_SAMPLE_BYTES};
 use pallas_wire::stripe::{FragmentLocation, HolderId};
+use pallas_wire::time::Instant;
 
 use super::requests::FragmentRange;
 use super::transfer::Transfer;
 use super::{OpenTransfer, StripeFetcher};
 use crate::archive::context::Context;
+use crate::link::cells::CellId;
 use crate::link::{self, Class, Flow};
 
 /// Few long turns waste less airtime than many short ones. Before the others must have uploaded as much, a device
@@ -26,27 +30,66 @@ const REMAINING_BYTES_DIVISOR: u64 = 40;
 const MIN_MESSAGES_PER_TURN: u64 = 8;
 /// Adjacent stripes have the same holders, so the search for a long turn tries one in this many.
 const STRIPE_SEARCH_STEP: usize = 24;
+/// A search that finds no sender has examined every open stripe, so it is repeated only after this long.
+const SEARCH_RETRY_INTERVAL: Duration = Duration::from_millis(10);
+
+/// The turns of the pull in one cell.
+#[derive(Clone, Copy, Default)]
+pub(super) struct CellTurns {
+    /// The holder that waits for the next turn, and the most that it may be asked for.
+    next_sender: Option<(HolderId, u64)>,
+    /// The number of turns in a row of devices whose rate was not confirmed.
+    probe_count: usize,
+    next_search_time: Instant,
+}
 
 impl StripeFetcher {
-    /// Returns false if no fragment is left to request, or the scheduler grants no turn yet.
-    pub(super) fn start_next_turn(&mut self, context: &mut Context) -> bool {
+    /// Starts the turns that are due. The cells get them in rotation, so that each has a part of the last stripes.
+    pub(super) fn start_turns(&mut self, context: &mut Context) {
+        if self.open.is_empty() {
+            return self.cell_turns.clear();
+        }
+        let cells = context.link.scheduler.get_cells().iter_cells();
+        let mut pending =
+            VecDeque::from_iter(cells.map(|cell| (cell, self.cell_turns.get(&cell).copied().unwrap_or_default())));
+        self.cell_turns.clear();
+        while let Some((cell, mut turns)) = pending.pop_front() {
+            if self.start_next_turn(context, cell, &mut turns) {
+                pending.push_back((cell, turns));
+            } else {
+                self.cell_turns.insert(cell, turns);
+            }
+        }
+    }
+
+    /// Returns false if no fragment is left to request in `cell`, or the scheduler grants no turn there yet.
+    fn start_next_turn(&mut self, context: &mut Context, cell: CellId, turns: &mut CellTurns) -> bool {
         let preferred = context
             .link
             .scheduler
-            .find_preferred_sender(context.now)
+            .find_preferred_sender(context.now, cell)
             .filter(|&holder| self.sum_unrequested_bytes(holder, MIN_QUOTA_BYTES) >= MIN_QUOTA_BYTES);
-        let is_selection_new = self.next_sender.is_none();
-        self.next_sender = self.next_sender.or_else(|| self.select_sender(context));
-        for (holder, max_bytes) in preferred.zip(Some(u64::MAX)).into_iter().chain(self.next_sender) {
+        turns.next_sender.take_if(|(holder, _)| context.link.get_cell(*holder) != cell);
+        let is_selection_new = turns.next_sender.is_none();
+        if is_selection_new
+            && self.open.iter().any(|open| open.transfer.needs_requests())
+            && context.is_due(turns.next_search_time)
+        {
+            turns.next_sender = self.select_sender(context, cell, turns.probe_count);
+            let is_search_deferred =
+                turns.next_sender.is_none() && context.link.scheduler.get_cells().count_cells() > 1;
+            turns.next_search_time = context.now + SEARCH_RETRY_INTERVAL * u32::from(is_search_deferred);
+        }
+        for (holder, max_bytes) in preferred.zip(Some(u64::MAX)).into_iter().chain(turns.next_sender) {
             let class = self.find_link_class(holder);
             let transfer = link::Transfer { flow: Flow::Pull, class, holder, reports_progress: true };
             let Some(grant) = context.poll_grant(transfer) else { return false };
             let max_bytes = if context.link.costs.is_probably_slow(holder) { SHORT_SAMPLE_BYTES } else { max_bytes };
-            self.next_sender.take_if(|(other, _)| *other == holder);
+            turns.next_sender.take_if(|(other, _)| *other == holder);
             let ranges =
                 self.take_ranges(context, holder, self.choose_turn_bytes(holder, grant.max_bytes.min(max_bytes)));
             if !ranges.is_empty() {
-                self.probe_count = if is_measured(context, holder) { 0 } else { self.probe_count + 1 };
+                turns.probe_count = if is_measured(context, holder) { 0 } else { turns.probe_count + 1 };
                 self.requests.start_turn(context, holder, grant, ranges);
                 return true;
             }
@@ -115,15 +158,13 @@ impl StripeFetcher {
             .unwrap_or(max_bytes)
     }
 
-    /// Returns a holder and the rest of its quota. It serves the oldest stripe that is ranked or allows a long turn.
-    fn select_sender(&self, context: &Context) -> Option<(HolderId, u64)> {
-        let mut transfers =
-            self.open.iter().map(|open| &open.transfer).filter(|transfer| transfer.needs_requests()).peekable();
-        transfers.peek()?;
+    /// Returns a holder in `cell` and the rest of its quota. It serves the oldest stripe that is ranked or allows a long turn.
+    fn select_sender(&self, context: &Context, cell: CellId, probe_count: usize) -> Option<(HolderId, u64)> {
+        let mut transfers = self.open.iter().map(|open| &open.transfer).filter(|transfer| transfer.needs_requests());
         let online_count = context.presence.iter().filter(|(_, device)| device.is_online()).count().max(1);
         let quota_share = MIN_QUOTA_SHARE.max(QUOTA_MULTIPLE / online_count as f64);
         let quota = MIN_QUOTA_BYTES.max((self.added_bytes as f64 * quota_share) as u64);
-        let select_holder = |transfer| self.select_holder(context, transfer, quota);
+        let select_holder = |transfer| self.select_holder(context, transfer, cell, quota, probe_count);
         let (oldest, sender) = transfers.find_map(|transfer| Some((transfer, select_holder(transfer)?)))?;
         if oldest.priority.is_ranked() || self.queued.is_empty() {
             return Some(sender);
@@ -136,9 +177,18 @@ impl StripeFetcher {
     }
 
     /// A holder whose turn is unfinished may have left or be slow, so it gets no other.
-    fn select_holder(&self, context: &Context, transfer: &Transfer, quota: u64) -> Option<(HolderId, u64)> {
+    fn select_holder(
+        &self,
+        context: &Context,
+        transfer: &Transfer,
+        cell: CellId,
+        quota: u64,
+        probe_count: usize,
+    ) -> Option<(HolderId, u64)> {
         let mut candidates = transfer.list_candidates(context, &self.requests);
-        candidates.retain(|location| !self.requests.has_turn(location.holder));
+        candidates.retain(|location| {
+            context.link.get_cell(location.holder) == cell && !self.requests.has_turn(location.holder)
+        });
         let mut senders = Vec::from_iter(candidates.into_iter().map(|FragmentLocation { holder, .. }| {
             let requested_bytes = self.requests.get_sender(holder).requested_bytes;
             // Once every candidate has used up its quota, each gets a quarter more.
@@ -149,7 +199,7 @@ impl StripeFetcher {
         senders.retain(|&(step_count, ..)| step_count == min_step_count);
         let is_confirmed = |holder| is_measured(context, holder);
         let confirmed_count = senders.iter().filter(|&&(_, holder, _)| is_confirmed(holder)).count();
-        let is_probe_due = confirmed_count <= PROBE_AHEAD_COUNT && self.probe_count < PROBE_AHEAD_COUNT;
+        let is_probe_due = confirmed_count <= PROBE_AHEAD_COUNT && probe_count < PROBE_AHEAD_COUNT;
         let long_turn_bytes = quota.min(2 * EFFICIENT_TURN_BYTES);
         let ranked_senders = Vec::from_iter(senders.into_iter().map(|(_, holder, max_bytes)| {
             // Small differences in size do not count, so a device whose measurement has begun goes first.

@@ -83,6 +83,14 @@ fn a_rebuild_learns_to_use_several_cells_at_once() {
 }
 
 #[test]
+fn a_rebuild_fills_every_reported_cell() {
+    let mut site = create_site(50, 300);
+    set_airtime_factor(&mut site, 0..50, 5.0);
+    (site.cell_count, site.reports_cells) = (5, true);
+    assert_near_optimum(site.rebuild_from_devices(), compute_optimum(&site) / 5.0);
+}
+
+#[test]
 fn a_holder_that_stops_answering_costs_one_turn() {
     let mut site = create_site(50, 150);
     let baseline_duration = site.rebuild_from_devices();

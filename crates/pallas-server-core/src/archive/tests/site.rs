@@ -11,6 +11,7 @@ use pallas_codec::keyring::Keyring;
 use pallas_device_core::holder;
 use pallas_device_core::memory_storage::MemoryStorage;
 use pallas_device_core::storage::{Storage, Table};
+use pallas_wire::access_point::AccessPoint;
 use pallas_wire::airtime::CostSample;
 use pallas_wire::compatibility::Release;
 use pallas_wire::holder_message::{HolderRequest, HolderResponse};
@@ -84,6 +85,7 @@ pub struct Site {
     medium: LinkModel<(usize, Delivery)>,
     /// Takes effect at the next start of a server.
     pub cell_count: usize,
+    pub reports_cells: bool,
     replies: Vec<Result<AdminReply, AdminError>>,
     rng: ChaCha8Rng,
 }
@@ -136,6 +138,7 @@ impl Site {
             sequence: 0,
             medium: LinkModel::new(1),
             cell_count: 1,
+            reports_cells: false,
             replies: Vec::new(),
             rng: ChaCha8Rng::seed_from_u64(1),
         };
@@ -218,6 +221,10 @@ impl Site {
                 );
             }
             self.link.scheduler.record_round_trip(self.devices[index].member.into(), 2 * ONE_WAY_DELAY);
+            let frequency_mhz = self.reports_cells.then_some(5_180 + 20 * (index % self.cell_count) as u16);
+            let access_point =
+                AccessPoint { frequency_mhz, bssid: frequency_mhz.map(|frequency| [frequency as u8; 6]) };
+            self.link.scheduler.record_access_point(self.devices[index].member.into(), Some(access_point));
             self.archive.on_online(
                 self.now,
                 &mut self.presence,

@@ -1,9 +1,10 @@
 //! Decides when a turn starts, and how many bytes it carries.
 //!
-//! Stations of one Wi-Fi cell collide when they send at once, so turns follow each other. The scheduler predicts when
-//! each leaves the air, and grants the next one in time. journal/airtime-scheduler.md and
-//! journal/link-bursts.md have the options.
+//! Stations of one Wi-Fi cell collide when they send at once, so the turns of each cell follow each other. The
+//! scheduler predicts when each leaves the air, and grants the next one in time. journal/airtime-scheduler.md,
+//! journal/link-bursts.md and journal/link-cells.md have the options.
 
+mod calendar;
 mod request_rate;
 mod sender_limit;
 mod shares;
@@ -13,8 +14,10 @@ mod timing;
 mod turn;
 
 use std::collections::BTreeMap;
+use std::sync::LazyLock;
 use std::time::Duration;
 
+use pallas_wire::access_point::AccessPoint;
 use pallas_wire::airtime::{BurstProgress, ByteCost, SHORT_SAMPLE_BYTES};
 use pallas_wire::ids::ConnectionId;
 use pallas_wire::stripe::HolderId;
@@ -22,12 +25,14 @@ use pallas_wire::time::Instant;
 use pallas_wire::transport::MAX_BURST_BYTES;
 use rustc_hash::FxHashMap;
 
-use self::sender_limit::{SenderLimit, clamp_duration_ratio};
+use self::calendar::Calendar;
+use self::sender_limit::clamp_duration_ratio;
 use self::shares::ClassShares;
 pub use self::turn::TurnId;
 pub(crate) use self::turn::TurnRequest;
 use self::turn::{Arrival, Turn, Urgency};
 use super::Class;
+use super::cells::{CellId, CellMap};
 
 /// A turn is sent in one burst, so it must fit into a queue of 100 ms.
 const FOREGROUND_TURN_AIRTIME: Duration = Duration::from_millis(80);
@@ -89,7 +94,7 @@ struct DeviceState {
     gated_connection: Option<ConnectionId>,
     /// The seconds per byte of the last turn, which include the wait for other senders, and the cost at that time.
     observation: Option<(f64, ByteCost)>,
-    /// The duration ratio of the site at the time of `observation`.
+    /// The duration ratio of its cell at the time of `observation`.
     duration_ratio: f64,
     last_turn_end: Option<Instant>,
     consecutive_failure_count: u32,
@@ -98,17 +103,16 @@ struct DeviceState {
 
 #[derive(Default)]
 pub struct AirtimeScheduler {
-    turns: BTreeMap<TurnId, Turn>,
+    cells: CellMap,
+    calendars: BTreeMap<CellId, Calendar>,
     turn_count: u64,
     devices: FxHashMap<HolderId, DeviceState>,
-    sender_limit: SenderLimit,
+    has_hidden_stations: bool,
     consecutive_confirmation_count: u64,
     /// How long devices take to answer a grant, beyond their round trip.
     lead_time: Duration,
     /// The longest round trip of the recent turns.
     max_round_trip: Duration,
-    last_arrival_time: Instant,
-    paused_until: Instant,
     /// Until then, the link has a queue.
     queue_drain_time: Instant,
     /// For each [`Urgency`], the later of the start of that queue and the last turn.
@@ -132,9 +136,27 @@ impl AirtimeScheduler {
         self.devices.entry(holder).or_default().round_trip = round_trip;
     }
 
-    /// Returns how many turns may be on the air at once.
-    pub fn get_sender_limit(&self) -> usize {
-        self.sender_limit.get_limit()
+    /// `access_point` is `None` for a device that has disconnected. Its running turns stay in their cell.
+    pub fn record_access_point(&mut self, holder: HolderId, access_point: Option<AccessPoint>) {
+        if self.cells.record_report(holder, access_point) {
+            self.calendars.retain(|&cell, calendar| {
+                !calendar.turns.is_empty() || self.cells.iter_cells().any(|other| other == cell)
+            });
+            for cell in self.cells.iter_cells() {
+                let calendar = self.calendars.entry(cell).or_default();
+                calendar.sender_limit.set_access_point_count(self.cells.count_access_points(cell));
+            }
+            self.shares.extra_cell_count = self.cells.count_cells() as u32 - 1;
+        }
+    }
+
+    pub fn get_cells(&self) -> &CellMap {
+        &self.cells
+    }
+
+    fn get_calendar(&self, cell: CellId) -> &Calendar {
+        static EMPTY_CALENDAR: LazyLock<Calendar> = LazyLock::new(Calendar::default);
+        self.calendars.get(&cell).unwrap_or(&EMPTY_CALENDAR)
     }
 
     /// Leaves the link to the devices that are connecting. Beside a burst, their small packets would each risk a collision
@@ -143,7 +165,9 @@ impl AirtimeScheduler {
         if connection_count < MAX_PAUSING_CONNECTIONS {
             let pause = HANDSHAKE_PAUSE * (1 + self.waiting_handshake_count as u32);
             self.handshakes_end = (self.handshakes_end.max(now) + pause).min(now + MAX_PAUSE);
-            self.sender_limit.restart_interval(self.handshakes_end);
+            self.calendars
+                .values_mut()
+                .for_each(|calendar| calendar.sender_limit.restart_interval(self.handshakes_end));
         }
     }
 
@@ -158,21 +182,17 @@ impl AirtimeScheduler {
     }
 
     /// Leaves `airtime` after the current turn to an exchange of small messages with many devices, for the same reason.
-    /// Returns when that turn ends.
+    /// Returns when that turn ends. Several cells get no pause, because the answers would fill too little of it.
     pub fn reserve_airtime(&mut self, now: Instant, airtime: Duration) -> Instant {
-        let idle_time = self.find_idle_time(now).min(now + FOREGROUND_TURN_AIRTIME * LONG_TURN_MULTIPLE as u32);
-        if idle_time <= now || self.get_sender_limit() > 1 || self.get_reserved_frame().is_some() {
+        let is_pausing = self.cells.count_cells() == 1 && self.get_reserved_frame().is_none();
+        let cell = self.cells.iter_cells().next().filter(|_| is_pausing);
+        let Some(calendar) = cell.and_then(|cell| self.calendars.get_mut(&cell)) else { return now };
+        let idle_time = calendar.find_idle_time(now).min(now + FOREGROUND_TURN_AIRTIME * LONG_TURN_MULTIPLE as u32);
+        if idle_time <= now || calendar.get_sender_limit() > 1 {
             return now;
         }
-        self.extend_pause(now, idle_time, airtime);
+        calendar.extend_pause(now, idle_time, airtime);
         idle_time
-    }
-
-    fn extend_pause(&mut self, now: Instant, start_time: Instant, duration: Duration) {
-        self.paused_until = (self.paused_until.max(start_time) + duration).min(start_time + MAX_PAUSE);
-        if self.paused_until - now > HANDSHAKE_PAUSE {
-            self.sender_limit.restart_interval(self.paused_until);
-        }
     }
 
     /// Records that a sample has confirmed the cost of `holder`.
@@ -213,7 +233,8 @@ impl AirtimeScheduler {
 
     /// Records that `holder` is far slower than expected.
     pub fn record_slow_sender(&mut self, holder: HolderId) {
-        if let Some(turn) = self.turns.values_mut().find(|turn| turn.request.holder == holder) {
+        let mut turns = self.calendars.values_mut().flat_map(|calendar| calendar.turns.values_mut());
+        if let Some(turn) = turns.find(|turn| turn.request.holder == holder) {
             if turn.request.reports_progress && turn.count_remaining_bytes() > MAX_BURST_BYTES / 4 {
                 turn.deadline = turn.granted_at;
             }
@@ -235,29 +256,31 @@ impl AirtimeScheduler {
             Urgency::Background => BACKGROUND_TURN_AIRTIME,
         };
         let earliest_time = self.shares.find_start_time(now, request.class, blocked_until);
-        let last_grant_time = self.turns.values().next_back().map_or(Instant::default(), |turn| turn.granted_at);
+        let calendar = self.get_calendar(request.cell);
+        let (sender_limit, last_turn) = (calendar.get_sender_limit(), calendar.turns.values().next_back());
+        let last_grant_time = last_turn.map_or(Instant::default(), |turn| turn.granted_at);
         let has_handshakes = self.has_handshakes(now);
         let earliest_time = earliest_time.max(last_grant_time + HANDSHAKE_TURN_INTERVAL * u32::from(has_handshakes));
         let max_pause_end = self.queue_pause_starts[request.urgency as usize] + MAX_QUEUE_PAUSE;
-        let pause_end = self.paused_until.max(self.queue_drain_time.min(max_pause_end));
+        let pause_end = calendar.paused_until.max(self.queue_drain_time.min(max_pause_end));
         let start_time = earliest_time
             .max(pause_end)
             .max(self.find_downlink_time(now, request))
             .max(self.find_start_time(now, request, airtime, blocked_until > now));
         if start_time > now {
             // The turns that measure devices are small whatever the limit.
-            if request.urgency == Urgency::Foreground && (!request.reports_progress || self.has_large_turn()) {
-                self.sender_limit.record_waiting_turn();
+            if request.urgency == Urgency::Foreground && (!request.reports_progress || calendar.has_large_turn()) {
+                self.calendars.entry(request.cell).or_default().sender_limit.record_waiting_turn();
             }
             return Err(start_time);
         }
         let byte_count =
             (airtime.as_secs_f64() / self.estimate_seconds_per_byte(now, request.holder, request.cost)) as u64;
         // A sender that shares its cell or paces its packets is slow, but still needs a turn that is worth its grant.
-        let min_airtime = if self.get_sender_limit() > 2 { airtime } else { airtime / 2 };
+        let min_airtime = if sender_limit > 2 { airtime } else { airtime / 2 };
         let byte_count = byte_count.max(request.cost.get_byte_count(min_airtime) * u64::from(request.reports_progress));
         let is_long = request.reports_progress
-            && self.get_sender_limit() == 1
+            && sender_limit == 1
             && request.cost.get_byte_count(airtime).min(2 * byte_count) >= MAX_BURST_BYTES * 2 / 3;
         let is_timed = self.find_timed_connection(request).is_some();
         let probe_bytes = self.get_probe_bytes(request.holder);
@@ -279,7 +302,9 @@ impl AirtimeScheduler {
 
     /// Starts the turn that [`Self::request_turn`] has granted.
     pub(crate) fn start_turn(&mut self, now: Instant, request: TurnRequest, byte_count: u64) -> TurnId {
-        self.turns.retain(|_, turn| now - turn.granted_at < TURN_LIFETIME);
+        let calendar = self.calendars.entry(request.cell).or_default();
+        calendar.turns.retain(|_, turn| now - turn.granted_at < TURN_LIFETIME);
+        let sender_limit = calendar.get_sender_limit();
         let device = self.get_device(request.holder);
         let mut seconds_per_byte = self.estimate_seconds_per_byte(now, request.holder, request.cost);
         if !request.reports_progress {
@@ -292,7 +317,7 @@ impl AirtimeScheduler {
         self.shares.charge_airtime(now, request.class, airtime);
         let (planned_start, deadline) = match self.find_timed_connection(request) {
             Some(connection) => {
-                let start_time = self.plan_timed_start(now, request.holder);
+                let start_time = self.plan_timed_start(now, request);
                 self.turn_starts.push((connection, start_time));
                 // A late repair waits for the next window.
                 let repair_delay = self.get_reserved_frame().map_or(Duration::ZERO, |frame| frame.period);
@@ -300,7 +325,7 @@ impl AirtimeScheduler {
             }
             None => (
                 now + device.round_trip + self.lead_time,
-                now + 2 * device.round_trip + airtime * self.get_sender_limit().min(3) as u32 / 2 + timeout,
+                now + 2 * device.round_trip + airtime * sender_limit.min(3) as u32 / 2 + timeout,
             ),
         };
         let turn = Turn {
@@ -318,20 +343,22 @@ impl AirtimeScheduler {
         };
         self.queue_pause_starts[request.urgency as usize] = now;
         self.turn_count += 1;
-        tracing::trace!(turn = self.turn_count, holder = %request.holder, byte_count, ?airtime, round_trip = ?device.round_trip, ?now, ?planned_start, "granted a turn");
-        self.turns.insert(TurnId(self.turn_count), turn);
-        TurnId(self.turn_count)
+        tracing::trace!(turn = self.turn_count, holder = %request.holder, cell = ?request.cell, byte_count, ?airtime, round_trip = ?device.round_trip, ?now, ?planned_start, "granted a turn");
+        let id = TurnId { number: self.turn_count, cell: request.cell };
+        self.calendars.entry(request.cell).or_default().turns.insert(id, turn);
+        id
     }
 
     /// Records the arrival of a message that ends at `end_offset` of turn `id`. Earlier ones may await retransmission.
     pub fn record_progress(&mut self, now: Instant, id: TurnId, end_offset: u64) {
-        let Some(turn) = self.turns.get_mut(&id) else { return };
-        let is_lone_sender = self.sender_limit.get_limit() == 1;
+        let Some(calendar) = self.calendars.get_mut(&id.cell) else { return };
+        let is_lone_sender = calendar.get_sender_limit() == 1;
+        let Some(turn) = calendar.turns.get_mut(&id) else { return };
         if turn.arrivals.is_none() && !turn.is_timed && (!is_lone_sender || turn.byte_count > PROBE_TURN_BYTES * 5 / 4)
         {
             // A lone sender should begin when the previous one ends. If the two overlap, both arrive later than planned.
             let start_time =
-                if is_lone_sender { self.last_arrival_time + 2 * TURN_OVERHEAD } else { turn.planned_start };
+                if is_lone_sender { calendar.last_arrival_time + 2 * TURN_OVERHEAD } else { turn.planned_start };
             let is_late = now > start_time + turn.request.cost.get_airtime(end_offset);
             self.lead_time =
                 if is_late { self.lead_time + LEAD_TIME_STEP } else { self.lead_time.saturating_sub(LEAD_TIME_STEP) };
@@ -339,19 +366,23 @@ impl AirtimeScheduler {
         }
         let airtime = turn.request.cost.get_airtime(turn.record_arrival(Arrival { time: now, end_offset }));
         if !airtime.is_zero() {
-            self.last_arrival_time = now;
+            calendar.last_arrival_time = now;
         }
         if is_lone_sender {
-            let others = self.turns.iter_mut().filter(|(other, _)| **other != id);
+            let others = calendar.turns.iter_mut().filter(|(other, _)| **other != id);
             others.for_each(|(_, turn)| turn.foreign_airtimes[1] += airtime);
         }
-        self.sender_limit.record_delivery(now, airtime);
+        calendar.sender_limit.record_delivery(now, airtime, self.has_hidden_stations);
     }
 
     /// Records the arrival of packets of a burst. It belongs to the oldest turn of `holder` that has bytes left.
     pub fn record_burst_progress(&mut self, now: Instant, holder: HolderId, progress: BurstProgress) {
-        let mut turns = self.turns.iter_mut().filter(|(_, turn)| turn.request.holder == holder && turn.deadline > now);
-        let Some((&id, turn)) = turns.find(|(_, turn)| turn.count_remaining_bytes() > 0) else { return };
+        let turns = self.calendars.values_mut().flat_map(|calendar| &mut calendar.turns);
+        let turns = turns.filter(|(_, turn)| turn.request.holder == holder && turn.deadline > now);
+        let Some((&id, turn)) = turns.filter(|(_, turn)| turn.count_remaining_bytes() > 0).min_by_key(|(id, _)| **id)
+        else {
+            return;
+        };
         turn.passed_bytes += progress.passed_bytes;
         turn.byte_count = turn.byte_count.max(turn.passed_bytes + progress.remaining_bytes);
         let end_offset = turn.passed_bytes;
@@ -360,22 +391,24 @@ impl AirtimeScheduler {
 
     /// Returns when turn `id` should be cancelled. One with few bytes left has time for its retransmissions.
     pub fn get_deadline(&self, id: TurnId) -> Instant {
-        self.turns.get(&id).map_or(Instant::default(), |turn| {
+        let calendar = self.get_calendar(id.cell);
+        calendar.turns.get(&id).map_or(Instant::default(), |turn| {
             let is_mostly_through = turn.count_remaining_bytes() <= MAX_SMALL_TURN_BYTES.max(turn.byte_count / 2);
             let extension = (turn.deadline - turn.granted_at) * 2 * u32::from(is_mostly_through);
             // Once nothing else arrives, the pull waits for this turn alone.
-            let idle_extension = self.last_arrival_time + TURN_TIMEOUT / 2 - turn.deadline;
+            let idle_extension = calendar.last_arrival_time + TURN_TIMEOUT / 2 - turn.deadline;
             turn.deadline + if turn.request.reports_progress { extension.min(idle_extension) } else { extension }
         })
     }
 
     /// Ends a turn whose bytes have all arrived.
     pub fn finish_turn(&mut self, now: Instant, id: TurnId) {
-        let Some(byte_count) = self.turns.get(&id).map(|turn| turn.byte_count) else { return };
+        let Some(byte_count) = self.get_calendar(id.cell).turns.get(&id).map(|turn| turn.byte_count) else { return };
         self.record_progress(now, id, byte_count);
-        self.sender_limit.record_delivery(now, TURN_OVERHEAD);
+        let sender_limit = &mut self.calendars.entry(id.cell).or_default().sender_limit;
+        sender_limit.record_delivery(now, TURN_OVERHEAD, self.has_hidden_stations);
         let Some(turn) = self.remove_turn(now, id) else { return };
-        tracing::trace!(turn = id.0, first = ?turn.arrivals.map(|[a, _]| a.time), last = ?turn.arrivals.map(|[_, b]| b.time), "finished a turn");
+        tracing::trace!(turn = id.number, first = ?turn.arrivals.map(|[a, _]| a.time), last = ?turn.arrivals.map(|[_, b]| b.time), "finished a turn");
         self.devices.entry(turn.request.holder).or_default().consecutive_failure_count = 0;
         // A ratio that is too high makes turns too short for a sample, but their whole duration still bounds it.
         let max_seconds_per_byte =
@@ -385,7 +418,7 @@ impl AirtimeScheduler {
         });
         if let Some(seconds_per_byte) = turn.measured_seconds_per_byte.or(bound) {
             let ratio = seconds_per_byte / turn.request.cost.get_airtime(1).as_secs_f64();
-            self.sender_limit.record_duration_ratio(ratio, turn.is_timed);
+            self.calendars.entry(id.cell).or_default().sender_limit.record_duration_ratio(ratio, turn.is_timed);
         }
         let planned_airtime = Duration::from_secs_f64(turn.planned_seconds_per_byte * byte_count as f64);
         self.shares.refund_airtime(now, turn.request.class, planned_airtime.saturating_sub(now - turn.granted_at));
@@ -394,11 +427,12 @@ impl AirtimeScheduler {
     /// Ends a turn that has missed its deadline or lost its connection.
     pub fn cancel_turn(&mut self, now: Instant, id: TurnId) {
         let Some(turn) = self.remove_turn(now, id) else { return };
-        tracing::debug!(turn = id.0, holder = %turn.request.holder, remaining_bytes = turn.count_remaining_bytes(), "cancelled a turn");
+        tracing::debug!(turn = id.number, holder = %turn.request.holder, remaining_bytes = turn.count_remaining_bytes(), "cancelled a turn");
         self.devices.entry(turn.request.holder).or_default().consecutive_failure_count += 1;
         // If nothing arrives at all, the link has failed or collapsed, and more turns would only keep it so.
-        if self.last_arrival_time < turn.granted_at {
-            self.extend_pause(now, now, MAX_PAUSE);
+        let calendar = self.calendars.entry(id.cell).or_default();
+        if calendar.last_arrival_time < turn.granted_at {
+            calendar.extend_pause(now, now, MAX_PAUSE);
         }
     }
 
@@ -411,14 +445,19 @@ impl AirtimeScheduler {
 
     /// Raises `cost` if the last turn of `holder` was clearly slower.
     pub fn correct_cost(&self, now: Instant, holder: HolderId, cost: ByteCost) -> ByteCost {
-        let seconds_per_byte =
-            self.estimate_seconds_per_byte(now, holder, cost) / self.sender_limit.get_duration_ratio();
+        let seconds_per_byte = cost.get_airtime(1).as_secs_f64() * self.get_relative_duration(now, holder, cost);
         cost.max(ByteCost::from(MAX_HIDDEN_COST.min((seconds_per_byte / DURATION_TOLERANCE * 1e9) as u32)))
     }
 
     /// Returns how long a byte of the next turn of `holder` is expected to take.
     pub fn estimate_seconds_per_byte(&self, now: Instant, holder: HolderId, cost: ByteCost) -> f64 {
-        let usual_ratio = self.sender_limit.get_duration_ratio();
+        let usual_ratio = self.get_calendar(self.cells.get_cell(holder)).sender_limit.get_duration_ratio();
+        cost.get_airtime(1).as_secs_f64()
+            * clamp_duration_ratio(usual_ratio * self.get_relative_duration(now, holder, cost))
+    }
+
+    /// Returns how many times longer than usual in its cell the last turn of `holder` took, or 1 if that may be chance.
+    fn get_relative_duration(&self, now: Instant, holder: HolderId, cost: ByteCost) -> f64 {
         let relative_duration = match self.get_recent_device(now, holder) {
             Some(&DeviceState { observation: Some((seconds_per_byte, previous_cost)), duration_ratio, .. }) => {
                 seconds_per_byte / cost.max(previous_cost).get_airtime(1).as_secs_f64() / duration_ratio
@@ -426,56 +465,44 @@ impl AirtimeScheduler {
             _ => 1.0,
         };
         let is_significant = relative_duration.max(relative_duration.recip()) > DURATION_TOLERANCE;
-        let ratio = usual_ratio * if is_significant { relative_duration } else { 1.0 };
-        cost.get_airtime(1).as_secs_f64() * clamp_duration_ratio(ratio)
+        if is_significant { relative_duration } else { 1.0 }
     }
 
-    /// Returns a sender that has a cell to itself and whose turn is about to end. Any other may be in a busy cell.
-    pub fn find_preferred_sender(&self, now: Instant) -> Option<HolderId> {
+    /// Returns a sender of `cell` that has an access point to itself and whose turn is about to end. Any other may use
+    /// a busy one.
+    pub fn find_preferred_sender(&self, now: Instant, cell: CellId) -> Option<HolderId> {
+        let calendar = self.get_calendar(cell);
         let is_preferred = |turn: &&Turn| {
             let (holder, end_time) = (turn.request.holder, turn.get_end_time());
             let max_seconds_per_byte = turn.request.cost.get_airtime(1).as_secs_f64() * LONE_SENDER_DURATION_RATIO;
             turn.measured_seconds_per_byte.is_some_and(|seconds_per_byte| seconds_per_byte <= max_seconds_per_byte)
                 && end_time > now
                 && end_time <= now + self.get_grant_lead(turn.request)
-                && !self
+                && !calendar
                     .turns
                     .values()
                     .any(|other| other.request.holder == holder && other.granted_at > turn.granted_at)
         };
-        self.turns.values().filter(|_| self.get_sender_limit() > 2).find(is_preferred).map(|turn| turn.request.holder)
-    }
-
-    /// Returns when fewer turns will be on the air than the sender limit allows.
-    fn find_idle_time(&self, now: Instant) -> Instant {
-        let mut turns = Vec::from_iter(self.turns.values().filter(|turn| turn.deadline > now));
-        turns.sort_by_key(|turn| turn.get_ready_time());
-        let mut idle_times = vec![Instant::default(); self.get_sender_limit()];
-        // A device that has not begun has missed its grant, or has left.
-        for turn in turns.into_iter().filter(|turn| !turn.is_silent(now, self.last_arrival_time)) {
-            let idle_time = idle_times.iter_mut().min().expect("the sender limit is positive");
-            *idle_time = turn.get_ready_time().max(*idle_time)
-                + turn.get_remaining_airtime()
-                + TURN_OVERHEAD * u32::from(turn.byte_count < MAX_SMALL_TURN_BYTES) * (1 + u32::from(turn.is_timed));
-        }
-        idle_times.into_iter().min().unwrap_or_default()
-    }
-
-    fn has_large_turn(&self) -> bool {
-        self.turns.values().any(|turn| turn.request.reports_progress && turn.byte_count > 4 * MAX_SMALL_TURN_BYTES)
+        calendar
+            .turns
+            .values()
+            .filter(|_| calendar.get_sender_limit() > 2)
+            .find(is_preferred)
+            .map(|turn| turn.request.holder)
     }
 
     /// A turn that `is_outranked` would never find the link idle, so it takes its minimum share without waiting for that.
     fn find_start_time(&self, now: Instant, request: TurnRequest, airtime: Duration, is_outranked: bool) -> Instant {
-        let (sender_limit, round_trip) = (self.get_sender_limit(), self.get_grant_lead(request));
-        if self.find_preferred_sender(now) == Some(request.holder) {
+        let calendar = self.get_calendar(request.cell);
+        let (sender_limit, round_trip) = (calendar.get_sender_limit(), self.get_grant_lead(request));
+        if self.find_preferred_sender(now, request.cell) == Some(request.holder) {
             return now;
         }
         // The predicted ends are too early on a congested link, so the airtime in flight has a limit too.
         let is_peer = |other: TurnRequest| {
             if is_outranked { other.class == request.class } else { other.urgency == request.urgency }
         };
-        let in_flight = self.turns.values().filter(|turn| turn.deadline > now && is_peer(turn.request));
+        let in_flight = calendar.turns.values().filter(|turn| turn.deadline > now && is_peer(turn.request));
         let max_airtime = match request.urgency {
             Urgency::Critical | Urgency::Foreground => (airtime + round_trip) * sender_limit as u32,
             Urgency::Background if request.class == Class::Maintenance => airtime,
@@ -483,7 +510,7 @@ impl AirtimeScheduler {
         };
         let get_airtime = |turn: &Turn| {
             let min_airtime = match turn.request {
-                _ if turn.is_silent(now, self.last_arrival_time) => return UNANSWERED_PROBE_AIRTIME,
+                _ if turn.is_silent(now, calendar.last_arrival_time) => return UNANSWERED_PROBE_AIRTIME,
                 _ if turn.arrivals.is_some() || (turn.byte_count >= MAX_SMALL_TURN_BYTES && !turn.is_timed) => {
                     Duration::ZERO
                 }
@@ -504,17 +531,18 @@ impl AirtimeScheduler {
         }
         // A probe is too short to cover the round trip of the next grant, which would find the link idle.
         let is_probe = request.urgency == Urgency::Critical || !self.is_rate_confirmed(request.holder);
-        let is_early = is_probe && request.urgency != Urgency::Background && self.has_large_turn();
+        let is_early = is_probe && request.urgency != Urgency::Background && calendar.has_large_turn();
         let round_trip = round_trip.max((self.max_round_trip + self.lead_time) * u32::from(is_early));
         // Progress and deadlines change the prediction, so the caller asks again soon.
-        now + (self.skip_window(self.find_idle_time(now)) - now).saturating_sub(round_trip).min(airtime / 4)
+        now + (self.skip_window(calendar.find_idle_time(now)) - now).saturating_sub(round_trip).min(airtime / 4)
     }
 
     fn remove_turn(&mut self, now: Instant, id: TurnId) -> Option<Turn> {
-        let turn = self.turns.remove(&id)?;
+        let calendar = self.calendars.get_mut(&id.cell)?;
+        let turn = calendar.turns.remove(&id)?;
         let device = self.devices.entry(turn.request.holder).or_default();
         device.observation = turn.measured_seconds_per_byte.zip(Some(turn.request.cost));
-        (device.duration_ratio, device.last_turn_end) = (self.sender_limit.get_duration_ratio(), Some(now));
+        (device.duration_ratio, device.last_turn_end) = (calendar.sender_limit.get_duration_ratio(), Some(now));
         Some(turn)
     }
 

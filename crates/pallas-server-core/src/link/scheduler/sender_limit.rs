@@ -1,7 +1,7 @@
 //! Learns how many devices may send at once, by trying the neighbouring limits and comparing their throughputs.
 //!
-//! One sender fills a cell, and a second only collides with it. Devices in different cells do not collide, but nothing
-//! tells the server which device is in which cell.
+//! One sender fills the airtime of an access point, and a second only collides with it. So only a cell with several
+//! access points, or with an unknown number, has trials. Those may be too far apart to hear each other.
 
 use std::time::Duration;
 
@@ -28,6 +28,9 @@ const TRIAL_WEIGHT: f64 = 0.6;
 /// Steps of this size toward each sample follow the median, which a few disturbed turns do not move. The first
 /// steps are larger if the turns are timed, because those overlap less.
 const DURATION_RATIO_STEP: f64 = 1.03;
+/// No disturbance makes a turn faster than its link, so the first timed ones lower the ratio by up to the second value.
+const FAST_DESCENT_SAMPLE_COUNT: u32 = 3;
+const FAST_DESCENT_STEP: f64 = 3.0;
 /// No turn is planned as this many times shorter or longer than its cost implies.
 const MAX_DURATION_FACTOR: f64 = 100.0;
 /// The intervals between two trials grow by this factor with each rejected one. With hidden stations, a trial of two
@@ -51,7 +54,8 @@ pub(super) struct SenderLimit {
     /// The index in [`LIMITS`] of the accepted limit, and of the one on trial.
     index: usize,
     trial_index: Option<usize>,
-    pub has_hidden_stations: bool,
+    /// The index of the highest limit that can gain anything, if it is known.
+    max_index: Option<usize>,
     tries_lower_next: bool,
     wait_interval_count: u32,
     elapsed_interval_count: u32,
@@ -66,6 +70,17 @@ impl SenderLimit {
         LIMITS[self.get_current_index()]
     }
 
+    pub fn set_access_point_count(&mut self, count: Option<usize>) {
+        self.max_index = count.and_then(|count| LIMITS.iter().position(|&limit| limit >= count));
+        let max_index = self.get_max_index();
+        (self.index, self.trial_index) =
+            (self.index.min(max_index), self.trial_index.filter(|&index| index <= max_index));
+    }
+
+    fn get_max_index(&self) -> usize {
+        self.max_index.unwrap_or(LIMITS.len() - 1)
+    }
+
     pub fn get_duration_ratio(&self) -> f64 {
         self.statistics[..=self.get_current_index()].iter().rev().find_map(|limit| limit.duration_ratio).unwrap_or(1.0)
     }
@@ -75,7 +90,9 @@ impl SenderLimit {
         let statistics = &mut self.statistics[self.get_current_index()];
         statistics.duration_sample_count += 1;
         let step = DURATION_RATIO_STEP.max(1.0 + f64::from(is_timed) / f64::from(statistics.duration_sample_count + 1));
-        statistics.duration_ratio = Some(clamp_duration_ratio(ratio).clamp(previous / step, previous * step));
+        let is_first = is_timed && statistics.duration_sample_count <= FAST_DESCENT_SAMPLE_COUNT;
+        let min_ratio = previous / if is_first { FAST_DESCENT_STEP } else { step };
+        statistics.duration_ratio = Some(clamp_duration_ratio(ratio).clamp(min_ratio, previous * step));
     }
 
     /// Discards the current measurement, because no turn starts before `time`.
@@ -87,8 +104,8 @@ impl SenderLimit {
         self.is_saturated = true;
     }
 
-    pub fn record_delivery(&mut self, now: Instant, airtime: Duration) {
-        if now < self.interval_start {
+    pub fn record_delivery(&mut self, now: Instant, airtime: Duration, has_hidden_stations: bool) {
+        if now < self.interval_start || self.get_max_index() == 0 {
             return;
         }
         // A cost may be far from the truth, but a lone sender fills its cell.
@@ -102,7 +119,7 @@ impl SenderLimit {
         self.delivered_airtime = Duration::ZERO;
         if std::mem::take(&mut self.is_saturated) && elapsed < 2 * INTERVAL {
             tracing::debug!(limit = previous_limit, throughput, "measured the throughput of turns");
-            self.finish_interval(throughput);
+            self.finish_interval(throughput, has_hidden_stations);
         } else {
             self.trial_index = None;
         }
@@ -120,7 +137,7 @@ impl SenderLimit {
         self.trial_index.unwrap_or(self.index)
     }
 
-    fn finish_interval(&mut self, sample: f64) {
+    fn finish_interval(&mut self, sample: f64, has_hidden_stations: bool) {
         let initial_mean = if self.trial_index.is_some() { sample } else { USUAL_CELL_THROUGHPUT };
         let weight = if self.trial_index.is_some() { TRIAL_WEIGHT } else { ACCEPTED_WEIGHT };
         let mean = self.statistics[self.get_current_index()].throughput.get_or_insert(initial_mean);
@@ -135,9 +152,7 @@ impl SenderLimit {
         } else if was_trial {
             // Two senders may share a cell by chance, so the first trials follow each other closely.
             let (min_count, max_count) = match self.index {
-                0 if self.has_hidden_stations => {
-                    (WAIT_GROWTH_FACTOR * MAX_WAIT_INTERVALS, MAX_LONE_SENDER_WAIT_INTERVALS)
-                }
+                0 if has_hidden_stations => (WAIT_GROWTH_FACTOR * MAX_WAIT_INTERVALS, MAX_LONE_SENDER_WAIT_INTERVALS),
                 0 => (1, MAX_LONE_SENDER_WAIT_INTERVALS),
                 _ => (2, MAX_WAIT_INTERVALS),
             };
@@ -147,7 +162,7 @@ impl SenderLimit {
         if self.elapsed_interval_count >= self.wait_interval_count {
             let may_gain = self.statistics[self.index].throughput > Some(1.0);
             self.tries_lower_next =
-                self.index > 0 && (self.tries_lower_next || !may_gain || self.index == LIMITS.len() - 1);
+                self.index > 0 && (self.tries_lower_next || !may_gain || self.index == self.get_max_index());
             self.trial_index = Some(if self.tries_lower_next { self.index - 1 } else { self.index + 1 });
         }
     }

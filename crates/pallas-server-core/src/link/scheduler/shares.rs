@@ -44,6 +44,8 @@ fn get_min_share(class: Class) -> f64 {
 #[derive(Default)]
 pub struct ClassShares {
     pub request_rate: RequestRate,
+    /// The number of cells beyond the first. The shares are those of all cells together.
+    pub(super) extra_cell_count: u32,
     /// For each class, from when it is below its minimum share.
     guaranteed_times: [Instant; Class::COUNT],
     /// The share that the classes below backlogs have yielded to requests, at `updated_at`.
@@ -66,8 +68,12 @@ impl ClassShares {
         (self.yielded_share, self.updated_at) = (1.0 - share, now);
     }
 
+    fn get_cell_request_rate(&self, now: Instant) -> f64 {
+        self.request_rate.get_per_second(now) / f64::from(1 + self.extra_cell_count)
+    }
+
     fn get_spare_share(&self, now: Instant) -> f64 {
-        let limit = (1.0 - self.request_rate.get_per_second(now) * REQUEST_AIRTIME.as_secs_f64()).max(MIN_SPARE_LIMIT);
+        let limit = (1.0 - self.get_cell_request_rate(now) * REQUEST_AIRTIME.as_secs_f64()).max(MIN_SPARE_LIMIT);
         let growth = SPARE_GROWTH_PER_SECOND * (now - self.updated_at).as_secs_f64();
         (1.0 - self.yielded_share + growth).clamp(MIN_SPARE_SHARE, limit)
     }
@@ -107,7 +113,8 @@ impl ClassShares {
 
     /// Returns how long `airtime` uses up the minimum share of `class`, the spare share, and that of maintenance.
     fn compute_periods(&self, now: Instant, class: Class, airtime: Duration) -> [Duration; 3] {
-        let step_count = (self.request_rate.get_per_second(now) / REQUESTS_PER_PERIOD_STEP) as u32;
+        let airtime = airtime / (1 + self.extra_cell_count);
+        let step_count = (self.get_cell_request_rate(now) / REQUESTS_PER_PERIOD_STEP) as u32;
         let multiple = MAX_MAINTENANCE_PERIOD_MULTIPLE.min(MAINTENANCE_PERIOD_MULTIPLE + step_count);
         [
             airtime.div_f64(get_min_share(class)),

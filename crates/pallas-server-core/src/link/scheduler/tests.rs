@@ -5,6 +5,7 @@ use super::*;
 fn create_request(urgency: Urgency) -> TurnRequest {
     TurnRequest {
         holder: HolderId(Default::default()),
+        cell: CellId::Unknown,
         cost: ByteCost::MIN,
         reports_progress: false,
         class: [Class::Succession, Class::Interactive, Class::Maintenance][urgency as usize],
@@ -39,7 +40,7 @@ fn estimates_stay_finite_after_many_turns_that_take_no_time() {
     }
     let request = TurnRequest { reports_progress: true, ..request };
     let (turn, end_time) = (scheduler.start_turn(now, request, 1 << 20), now + Duration::from_millis(100));
-    assert!(!scheduler.turns[&turn].get_remaining_airtime().is_zero());
+    assert!(!scheduler.get_calendar(turn.cell).turns[&turn].get_remaining_airtime().is_zero());
     scheduler.record_progress(now, turn, 1);
     scheduler.finish_turn(end_time, turn);
 

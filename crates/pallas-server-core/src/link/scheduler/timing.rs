@@ -9,6 +9,7 @@ use pallas_wire::ids::ConnectionId;
 use pallas_wire::stripe::HolderId;
 use pallas_wire::time::Instant;
 
+use super::calendar::Calendar;
 use super::{AirtimeScheduler, TurnRequest};
 
 /// While a server restores, few packets belong to no turn.
@@ -47,25 +48,27 @@ impl AirtimeScheduler {
     }
 
     pub(in crate::link) fn set_hidden_stations(&mut self, has_hidden_stations: bool) {
-        self.sender_limit.has_hidden_stations = has_hidden_stations;
+        self.has_hidden_stations = has_hidden_stations;
     }
 
     pub fn get_frame(&self) -> Option<Frame> {
         let is_gated = self.gated_count as f64 > MIN_GATED_SHARE * self.devices.len() as f64;
-        let service_frame = self.sender_limit.has_hidden_stations.then_some(SERVICE_FRAME);
+        let service_frame = self.has_hidden_stations.then_some(SERVICE_FRAME);
         if self.is_restoring { Some(RESTORE_FRAME) } else { service_frame }.filter(|_| is_gated)
     }
 
-    /// Stations that hear each other lose less by contending with a burst. Several senders are in several cells, and
-    /// a window would leave all of them idle. The idle devices still get the frame, in case it is needed later.
+    /// Stations that hear each other lose less by contending with a burst. The senders of a higher limit are in unknown
+    /// cells, and a window would leave all of them idle. The idle devices still get the frame, in case it is needed later.
     pub fn get_reserved_frame(&self) -> Option<Frame> {
-        self.get_frame().filter(|_| self.get_sender_limit() == 1 && self.sender_limit.has_hidden_stations)
+        self.get_frame().filter(|_| {
+            self.has_hidden_stations && self.calendars.values().all(|calendar| calendar.get_sender_limit() == 1)
+        })
     }
 
     /// Returns whether a reply would probably meet a burst.
     pub fn defers_replies(&self, now: Instant) -> bool {
         self.get_reserved_frame().is_some()
-            && (!self.is_restoring || self.has_large_turn())
+            && (!self.is_restoring || self.calendars.values().any(Calendar::has_large_turn))
             && self.handshakes_end <= now
     }
 
@@ -77,7 +80,7 @@ impl AirtimeScheduler {
     }
 
     fn get_guard(&self) -> Duration {
-        match (self.sender_limit.has_hidden_stations, self.is_restoring) {
+        match (self.has_hidden_stations, self.is_restoring) {
             (false, _) => Duration::ZERO,
             (true, true) => RESTORE_GUARD,
             (true, false) => SERVICE_GUARD,
@@ -106,15 +109,19 @@ impl AirtimeScheduler {
         if request.is_uplink || self.is_restoring { now } else { self.skip_window(now) }
     }
 
-    pub(super) fn plan_timed_start(&self, now: Instant, holder: HolderId) -> Instant {
-        let earliest_time = now + self.get_device(holder).round_trip + MIN_PREPARATION_TIME;
-        self.skip_window(earliest_time.max(self.find_idle_time(now) + self.get_guard()))
+    pub(super) fn plan_timed_start(&self, now: Instant, request: TurnRequest) -> Instant {
+        let earliest_time = now + self.get_device(request.holder).round_trip + MIN_PREPARATION_TIME;
+        let idle_time = self.get_calendar(request.cell).find_idle_time(now);
+        self.skip_window(earliest_time.max(idle_time + self.get_guard()))
     }
 
     pub(super) fn compute_timed_turn_bytes(&self, now: Instant, request: TurnRequest, max_airtime: Duration) -> u64 {
-        let start_time = self.plan_timed_start(now, request.holder);
-        let max_airtime =
-            max_airtime.min(if self.get_sender_limit() == 1 { MAX_TURN_AIRTIME } else { MAX_SHARED_TURN_AIRTIME });
+        let start_time = self.plan_timed_start(now, request);
+        let max_airtime = max_airtime.min(if self.get_calendar(request.cell).get_sender_limit() == 1 {
+            MAX_TURN_AIRTIME
+        } else {
+            MAX_SHARED_TURN_AIRTIME
+        });
         let airtime = self.get_reserved_frame().map_or(max_airtime, |frame| {
             let window_start = frame.find_window_start(start_time) + frame.period;
             max_airtime.min((window_start - start_time).saturating_sub(self.get_guard()))

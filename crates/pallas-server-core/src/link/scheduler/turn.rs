@@ -7,6 +7,7 @@ use pallas_wire::stripe::HolderId;
 use pallas_wire::time::Instant;
 use pallas_wire::transport::MAX_BURST_BYTES;
 
+use crate::link::cells::CellId;
 use crate::link::{Class, Flow, Transfer};
 
 /// Arrivals closer than five aggregate frames show no rate, unless they carry this many bytes.
@@ -24,12 +25,16 @@ pub(super) enum Urgency {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct TurnId(pub(super) u64);
+pub struct TurnId {
+    pub(super) number: u64,
+    pub cell: CellId,
+}
 
 /// The device at the other end of a transfer, and what its bytes cost when it has its cell to itself.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct TurnRequest {
     pub holder: HolderId,
+    pub cell: CellId,
     pub cost: ByteCost,
     /// Whether the turn arrives as many messages, whose progress its owner records.
     pub reports_progress: bool,
@@ -39,7 +44,7 @@ pub(crate) struct TurnRequest {
 }
 
 impl TurnRequest {
-    pub fn new(Transfer { flow, class, holder, reports_progress }: Transfer, cost: ByteCost) -> Self {
+    pub fn new(Transfer { flow, class, holder, reports_progress }: Transfer, cell: CellId, cost: ByteCost) -> Self {
         let urgency = match class {
             Class::Succession => Urgency::Critical,
             Class::Interactive | Class::Backlog => Urgency::Foreground,
@@ -47,6 +52,7 @@ impl TurnRequest {
         };
         Self {
             holder,
+            cell,
             cost,
             reports_progress,
             class,
