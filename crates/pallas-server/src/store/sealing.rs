@@ -88,6 +88,10 @@ impl RecordStore {
                 self.shared.files.remove_unused_file(FileName { kind, id })?;
             }
         }
+        if is_staged {
+            // The evaluated writes are as large as the load, and placing its stripes takes long.
+            self.shared.files.remove_unused_files(FileKind::Staged)?;
+        }
         let (segment, description) = result?;
         let mut built_segments = self.built_segments.lock();
         built_segments.push_front(segment);

@@ -52,6 +52,19 @@ fn yields_the_log_of_live_writes_in_a_layout_that_needs_no_merge() {
 }
 
 #[test]
+fn frees_the_disk_of_a_large_load_before_its_segment_is_installed() {
+    let mut fixture = Fixture::new(0);
+    let (writes, generation) = (admit_random_writes(&mut fixture, 6000), fixture.store.get_staging_generation());
+    fixture.store.stage_writes(generation, writes).unwrap();
+    let mut segments =
+        fixture.store.plan_staged_segments(generation, &MergePolicy::default(), SegmentLayout::Single).unwrap();
+
+    fixture.store.build_segment(segments.remove(0), &|_, _| Ok(())).unwrap();
+
+    assert_eq!(fixture.list_files("temporary").len(), 0);
+}
+
+#[test]
 fn continues_a_live_log_and_skips_writes_that_it_already_has() {
     let mut fixture = Fixture::new(0);
     fixture.apply_random_writes(200);
