@@ -74,6 +74,7 @@ fn measure_offers(outbox: &[Envelope], create_offer: fn(&Envelope) -> ClientRequ
 fn measure_batches(envelopes: &[(u32, Envelope)], write_count: usize, format_level: FormatLevel) -> Result<usize> {
     let admit_write = |(device, envelope): &(u32, Envelope)| {
         let mut admitted = AdmittedWrite {
+            content: None,
             authorization: Authorization::with_rules(Rules::V0_5),
             context: Some(envelope.context.clone()),
             ..AdmittedWrite::new(envelope.write.clone(), format!("device-{device}").into())

@@ -138,6 +138,7 @@ mod tests {
         });
         let previous_producer_write = index.is_multiple_of(7).then_some(id);
         AdmittedWrite {
+            content: None,
             write: Write { id, previous_producer_write, time_ms: 500 - index as i64, changes: changes.collect() },
             device: format!("device-{}", index % 3).into(),
             authorization: Authorization {

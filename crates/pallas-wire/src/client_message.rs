@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::airtime::ByteCost;
 use crate::backlog::CompressedWrites;
 use crate::bounded::deserialize_bounded;
+use crate::content::ContentPart;
 use crate::envelope::Envelope;
 use crate::erasure::{BranchPosition, InformedWrites, UntaggedPosition};
 use crate::ids::BranchId;
@@ -106,6 +107,18 @@ pub enum ClientRequest {
         is_outbox_start: bool,
         remaining_write_count: u32,
     },
+    /// Asks for one [`ClientReply::ContentTurnGranted`] or [`ClientReply::ContentDeclined`]. From release 0.5.
+    RequestContentTurn {
+        byte_count: u32,
+    },
+    /// The one answer to [`ClientReply::ContentTurnGranted`]. From release 0.5.
+    ContentTurn {
+        parts: Vec<ContentPart>,
+        /// Unless it is 0, this acts like [`Self::RequestContentTurn`].
+        remaining_bytes: u32,
+    },
+    /// No write will claim the placed chunk with this id. From release 0.5.
+    DiscardContent(String),
 }
 
 impl ClientRequest {
@@ -116,6 +129,7 @@ impl ClientRequest {
             }
             Self::LegacyOffer { writes, .. } if writes.iter().any(Write::needs_credit_request) => Priority::Bulk,
             Self::Turn { .. } | Self::BlockTurn { .. } | Self::LegacyTurn { .. } => Priority::Granted,
+            Self::ContentTurn { .. } => Priority::Granted,
             _ => Priority::Write,
         }
     }
@@ -203,6 +217,14 @@ pub enum ClientReply {
     PrepareBlock {
         max_bytes: u32,
     },
+    /// Lets the device send one [`ClientRequest::ContentTurn`] of about `max_bytes`. From release 0.5.
+    ContentTurnGranted {
+        max_bytes: u32,
+    },
+    /// The chunks with these ids are placed, so this session's offers leave out their values. From release 0.5.
+    ContentPlaced(Vec<String>),
+    /// The site's format level is below 5, so content travels in its writes. From release 0.5.
+    ContentDeclined,
 }
 
 /// How often a device on a congested link may start an *exchange*, in which it sends all its waiting requests together.

@@ -9,6 +9,7 @@ mod bounded;
 pub mod client_message;
 pub mod collection;
 pub mod compatibility;
+pub mod content;
 pub mod envelope;
 pub mod epoch_certificate;
 pub mod erasure;

@@ -79,6 +79,8 @@ pub enum Mutation {
     NoVersionLowering,
     /// F3: audits delete the fragments of older generations.
     NoStripeQuarantine,
+    /// A2: a successor does not list the stripes that the recovered batches name.
+    UnlistedTailContent,
     /// T5: the result of a merge replaces its inputs although it survives fewer losses.
     NoMergeMargin,
     /// E4: a write from before an erasure keeps its value.
@@ -144,6 +146,11 @@ pub enum RareState {
     FragmentRepaired,
     StripeNarrowed,
     PrefixSealed,
+    ContentPacked,
+    UnusedContentDropped,
+    UnsealedContentPulled,
+    TailCutAtLostContent,
+    ContentSalvaged,
     AuditFoundLoss,
     JobAbandoned,
     LocalStripeReplaced,

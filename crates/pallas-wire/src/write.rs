@@ -7,6 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use pallas_codec::compression::compress;
 use pallas_codec::entry::{Operation, Outcome, RecordKey, WriteId, WritePosition};
+use pallas_codec::hash::Hash;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use self::authorization::StoredAuthorization;
@@ -14,6 +15,7 @@ pub use self::authorization::{Authorization, Permission, Rules};
 use crate::bounded::deserialize_bounded;
 use crate::collection::RESOLVED_CONFLICT_COLLECTION;
 use crate::compatibility::FormatLevel;
+use crate::content::{ContentReference, MIN_UNPACKED_CHUNK_BYTES};
 use crate::envelope::WriteContext;
 
 /// A write up to this size may be offered alone, whatever the credit. A larger one needs a grant and travels alone.
@@ -45,6 +47,9 @@ const SNAPSHOT_DIVISOR: usize = 27;
 
 /// Compressed beside other values, or in a stripe of its own, a value grows by less than this fraction.
 const COMPRESSION_SLACK_DIVISOR: usize = 32;
+
+/// What the record of a stripe takes in the manifest, with its share of the fragments of a small page.
+const STRIPE_RECORD_BYTES: u64 = 2 << 10;
 
 /// Shorter values gain too little from compression to measure it.
 const MIN_MEASURED_VALUE_BYTES: usize = 256;
@@ -162,12 +167,34 @@ pub struct AdmittedWrite {
     pub authorization: Authorization,
     /// `None` for a write of the server, and below format level 5.
     pub context: Option<WriteContext>,
+    /// The stripe with the value of [`Write::find_content`]. A batch stores this instead of that value (rule A1).
+    pub content: Option<ContentReference>,
+}
+
+/// Returns an upper bound on what placed content of `byte_count` adds to its seal, which may have to pack it again.
+pub fn compute_content_segment_bytes(byte_count: usize) -> u64 {
+    STRIPE_RECORD_BYTES + if byte_count < MIN_UNPACKED_CHUNK_BYTES { byte_count as u64 } else { 0 }
 }
 
 impl AdmittedWrite {
     /// Returns a write that no role restricts.
     pub fn new(write: Write, device: Arc<str>) -> Self {
-        Self { write, device, authorization: Authorization::default(), context: None }
+        Self { write, device, authorization: Authorization::default(), context: None, content: None }
+    }
+
+    /// As [`Write::compute_max_segment_bytes`], but it leaves out content that is placed already.
+    pub fn compute_max_segment_bytes(&self) -> u64 {
+        match self.content.as_ref().map(|_| self.write.clone()) {
+            Some(mut write) => {
+                let content_bytes = write.take_content().map_or(0, |chunk| chunk.value.len());
+                write.compute_max_segment_bytes() + compute_content_segment_bytes(content_bytes)
+            }
+            None => self.write.compute_max_segment_bytes(),
+        }
+    }
+
+    pub fn get_content_stripe(&self) -> Option<Hash> {
+        self.content.as_ref().map(|reference| reference.stripe.hash())
     }
 
     pub fn is_refused(&self) -> bool {
@@ -204,15 +231,22 @@ impl AdmittedWrite {
 impl Serialize for AdmittedWrite {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let authorization = StoredAuthorization::new(&self.authorization, self.context.as_ref());
-        (&self.write, &self.device, authorization).serialize(serializer)
+        let Some(reference) = self.content.clone() else {
+            return (&self.write, &self.device, authorization).serialize(serializer);
+        };
+        let mut write = self.write.clone();
+        write.take_content();
+        (write, &self.device, StoredAuthorization::WithContent(reference, authorization.into())).serialize(serializer)
     }
 }
 
 impl<'de> Deserialize<'de> for AdmittedWrite {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let (write, device, stored) = <(_, _, StoredAuthorization)>::deserialize(deserializer)?;
+        let content =
+            if let StoredAuthorization::WithContent(reference, _) = &stored { Some(reference.clone()) } else { None };
         let (authorization, context) = stored.into_parts();
-        Ok(Self { write, device, authorization, context })
+        Ok(Self { write, device, authorization, context, content })
     }
 }
 

@@ -252,6 +252,7 @@ impl Client {
                 session.upload.prepare_block(storage, &self.outbox, max_bytes)?
             }
             ClientReply::TurnGranted { max_bytes } => session.upload.handle_turn_grant(max_bytes),
+            ClientReply::ContentTurnGranted { .. } | ClientReply::ContentPlaced(_) | ClientReply::ContentDeclined => {}
             ClientReply::SetPace { number, pace } => session.gate.set_pace(number, pace),
             ClientReply::Logged { receipts } => {
                 self.missing_writes.record_receipts(storage, &receipts)?;

@@ -6,6 +6,7 @@ use std::ops::RangeInclusive;
 use bytes::Bytes;
 use pallas_codec::entry::WritePosition;
 use pallas_codec::hash::Hash;
+use pallas_wire::content::ContentChunk;
 use pallas_wire::ids::BranchId;
 use pallas_wire::stripe::{FragmentId, Stripe, StripeContent};
 use pallas_wire::write::AdmittedWrite;
@@ -112,6 +113,13 @@ pub enum Work {
     },
     /// Encrypts each payload as a local stripe. Gives [`WorkOutput::Built`], in the same order.
     BuildMetadata(Vec<Vec<u8>>),
+    /// Stores `chunks` durably as one local stripe, which differs for each `salt`. Gives [`WorkOutput::Built`].
+    BuildContent {
+        salt: [u8; 16],
+        chunks: Vec<ContentChunk>,
+    },
+    /// Verifies and decrypts a local stripe of [`Self::BuildContent`]. Gives [`WorkOutput::Content`].
+    ReadContent(Hash),
     /// Gives [`WorkOutput::Encoded`], in the order of `indexes`.
     EncodeFragments {
         hash: Hash,
@@ -178,6 +186,10 @@ pub enum WorkOutput {
     Metadata {
         hash: Hash,
         payload: Vec<u8>,
+    },
+    Content {
+        hash: Hash,
+        chunks: Vec<ContentChunk>,
     },
     Verified(Hash),
     /// The last `attachment_count` stripes each hold one chunk of an attachment.

@@ -27,7 +27,9 @@ impl Archive {
 
     pub(crate) fn list_shortfalls(&self, presence: &Presence) -> StripeShortfalls {
         let Phase::Restoring(restore) = &self.phase else { return StripeShortfalls::default() };
-        restore.list_shortfalls(&self.state.fetcher, presence)
+        let mut stripes = restore.list_shortfalls(&self.state.fetcher, presence);
+        stripes.shortfalls.extend(self.list_content_shortfalls(presence));
+        stripes
     }
 
     /// Returns whether the restore can fetch nothing more until other devices connect.

@@ -8,6 +8,7 @@ use pallas_codec::compression::{compress, decompress};
 use pallas_codec::entry::{LogEntry, WritePosition};
 use pallas_codec::hash::Hash;
 use pallas_model::erasure::{ErasureIndex, remove_value};
+use pallas_wire::content::ContentChunk;
 use pallas_wire::query::{Query, QueryResult};
 use pallas_wire::stripe::{FragmentId, StripeContent};
 use serde::Serialize;
@@ -199,6 +200,16 @@ impl<Entry: MemoryEntry> WorkspaceIo for MemoryWorkspace<Entry> {
             block_bytes += entry_bytes;
         }
         self.write_blocks(blocks)
+    }
+
+    fn write_content(&mut self, salt: [u8; 16], chunks: Vec<ContentChunk>) -> WorkResult<StripeContent> {
+        let stripe = postcard::to_stdvec(&(salt, chunks)).map_err(WorkError::from_cause)?;
+        let content = describe_stripe(&stripe);
+        self.write_stripe(content.hash, stripe.into()).map(|()| content)
+    }
+
+    fn decode_content(&self, stripe: &[u8]) -> WorkResult<Vec<ContentChunk>> {
+        Ok(postcard::from_bytes::<([u8; 16], _)>(stripe).map_err(WorkError::from_cause)?.1)
     }
 
     fn survey_erasures(&self, after: WritePosition, seed: [u8; 32]) -> WorkResult<ErasureSurvey> {

@@ -7,6 +7,7 @@ mod airtime;
 mod coding;
 mod config;
 mod confirmation;
+mod content;
 mod context;
 mod coverage;
 mod effect;
@@ -46,6 +47,8 @@ use pallas_wire::stripe::{ArchiveRoot, HolderId};
 use pallas_wire::time::Instant;
 
 pub use self::config::ArchiveConfig;
+use self::content::ContentReader;
+pub use self::content::{ContentAvailability, PendingChunk};
 use self::context::{Context, SharedState, UnsealedTail};
 pub(crate) use self::coverage::{Shortfall, select_needed_holders};
 pub use self::effect::*;
@@ -100,6 +103,7 @@ pub struct Archive {
     pub standby_bytes: u64,
     restore_failure_count: u32,
     salvager: Salvager,
+    content_reader: ContentReader,
 }
 
 impl Archive {
@@ -115,6 +119,7 @@ impl Archive {
             standby_bytes: 0,
             restore_failure_count: 0,
             salvager: Salvager::default(),
+            content_reader: ContentReader::default(),
             permitted_losses: BTreeSet::new(),
         }
     }
@@ -150,6 +155,7 @@ impl Archive {
         (self.restore_failure_count, self.salvager, self.state.fetcher) = Default::default();
         (self.state.space, self.state.ledger, self.state.confirmations) = Default::default();
         self.state.messages.clear();
+        self.content_reader = ContentReader::default();
         (self.state.erasure_writes, self.state.quarantine.has_erasures) = Default::default();
         self.state.deadline = None;
     }
@@ -325,6 +331,8 @@ impl Archive {
             if self.state.quarantine.has_erasures {
                 self.state.quarantine.salvage_stripes =
                     self.salvager.list_source_stripes(&self.state.quarantine.branches);
+                let stripes = self.state.quarantine.salvage_stripes.as_mut();
+                stripes.into_iter().for_each(|stripes| stripes.extend(self.content_reader.iter_hashes()));
             }
         }
         self.handle_input(now, presence, link, |context, phase| {
@@ -352,6 +360,11 @@ impl Archive {
             ArchiveEvent::Finished { job, result } if self.salvager.owns_job(job) => {
                 let context = &mut Context { config: &self.config, now, presence, link, state: &mut self.state };
                 self.salvager.on_finished(context, job, result);
+                return self.on_timer(now, presence, link);
+            }
+            ArchiveEvent::Finished { job, result } if self.content_reader.owns_job(job) => {
+                let context = &mut Context { config: &self.config, now, presence, link, state: &mut self.state };
+                self.content_reader.on_finished(context, result, matches!(self.phase, Phase::Serving(_)));
                 return self.on_timer(now, presence, link);
             }
             event => event,

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use pallas_codec::entry::WritePosition;
 use pallas_codec::hash::Hash;
 use pallas_codec::keyring::Keyring;
+use pallas_wire::content::ContentChunk;
 use pallas_wire::query::{Query, QueryResult};
 use pallas_wire::stripe::{FragmentId, Stripe, StripeContent, verify_stripe};
 
@@ -36,6 +37,9 @@ pub trait WorkspaceIo {
     fn install_segments(&mut self, listings: &[SegmentListing]) -> WorkResult<()>;
     /// Returns [`WorkOutput::Built`].
     fn build_segment(&mut self, positions: RangeInclusive<WritePosition>, max_block_bytes: u64) -> WorkResult;
+    /// See [`Work::BuildContent`].
+    fn write_content(&mut self, salt: [u8; 16], chunks: Vec<ContentChunk>) -> WorkResult<StripeContent>;
+    fn decode_content(&self, stripe: &[u8]) -> WorkResult<Vec<ContentChunk>>;
     fn survey_erasures(&self, after: WritePosition, seed: [u8; 32]) -> WorkResult<ErasureSurvey>;
     /// See [`Work::RewriteSegment`].
     fn rewrite_segment(
@@ -74,6 +78,13 @@ pub fn run_work(io: &mut impl WorkspaceIo, keyring: &Keyring, work: Work) -> Wor
         Work::BuildMetadata(payloads) => {
             let stripes = payloads.iter().map(|payload| write_metadata(io, keyring, payload));
             Ok(WorkOutput::Built { attachment_count: 0, stripes: stripes.collect::<WorkResult<_>>()?, raw_bytes: 0 })
+        }
+        Work::BuildContent { salt, chunks } => {
+            Ok(WorkOutput::Built { stripes: vec![io.write_content(salt, chunks)?], attachment_count: 1, raw_bytes: 0 })
+        }
+        Work::ReadContent(hash) => {
+            let stripe = read_verified_stripe(io, hash)?;
+            Ok(WorkOutput::Content { hash, chunks: io.decode_content(&stripe)? })
         }
         Work::EncodeFragments { hash, data_count, indexes } => {
             let coder = StripeCoder::new(keyring, hash, data_count);

@@ -28,7 +28,7 @@ pub struct ErasureSurvey {
     pub settled_position: WritePosition,
     /// The erased entries that still have their values.
     pub stored_values: ErasedValues,
-    /// The stripes that each hold nothing but one of those values, a chunk of an attachment.
+    /// The stripes that each hold nothing but some of those values, chunks of attachments.
     pub attachment_stripes: BTreeSet<Hash>,
     /// Markers for the attachments of erased records that have none, and corrections of `is_complete`.
     pub writes: Vec<AdmittedWrite>,

@@ -148,7 +148,7 @@ impl Leadership {
     /// A server under a recovery order keeps its epoch, because the operator's next order must name the same server.
     fn check_restore_blocked(&mut self, context: &Context) {
         let is_waiting = match &self.phase {
-            Phase::RecoveringTail(recovery) => recovery.find_needed_devices(&self.roster).is_some(),
+            Phase::RecoveringTail(recovery) => recovery.find_needed_devices(context, &self.roster).is_some(),
             _ => context.archive.is_restore_blocked(),
         };
         if !is_waiting || self.certificate.order.is_some() {
@@ -286,7 +286,7 @@ impl Leadership {
     /// Names the devices that the tail's recovery, the outstanding proposal or the ensemble is waiting for.
     pub fn find_needed_devices(&self, context: &Context) -> Option<NeededDevices> {
         if let Phase::RecoveringTail(recovery) = &self.phase {
-            return recovery.find_needed_devices(&self.roster);
+            return recovery.find_needed_devices(context, &self.roster);
         }
         if matches!(self.phase, Phase::CommittingRestorePoint(_)) && self.proposer.is_idle() {
             // The epoch's first value is not proposed yet, so any eligible device can join its sets.

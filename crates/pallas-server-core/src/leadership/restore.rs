@@ -51,8 +51,7 @@ impl Leadership {
             && (context.archive.is_restored() || Mutation::ServeBeforeVerification.is_enabled())
         {
             for batch in &tail.batches {
-                let segment_bytes =
-                    batch.writes.iter().map(|admitted| admitted.write.compute_max_segment_bytes()).sum();
+                let segment_bytes = batch.writes.iter().map(|admitted| admitted.compute_max_segment_bytes()).sum();
                 context.archive.ledger_mut().reserve_batch(batch.end, segment_bytes, batch.is_sealable);
             }
             let writes: Vec<_> = tail.batches.iter().flat_map(|batch| batch.writes.clone()).collect();
@@ -260,6 +259,7 @@ impl Leadership {
             context.archive.mark_absent_holders_lost(&mut context.presence);
         }
         context.archive.on_serving(context.now, &mut context.presence, &mut context.link);
+        tail.batches.iter().for_each(|batch| context.archive.record_logged_content(batch.end.batch, &batch.writes));
         context.archive.record_restored_tail(context.now, self.value(), &tail.batches);
         let mut service = Service::new(context, &self.roster, self.value(), &tail, last_writes, erasures, enrolments);
         self.notices.set_erased_position(service.get_erased_position());

@@ -36,6 +36,8 @@ pub enum Flow {
     Probe,
     Pull,
     Upload,
+    ContentUpload,
+    ContentPlacement,
     Seal,
     /// The placement of any stripe but a seal's.
     Placement,

@@ -140,7 +140,10 @@ impl Replay {
                     changes: Vec::new(),
                 };
                 let (authorization, context) = (conditions.authorization.clone(), conditions.context.clone());
-                (origin.rank, AdmittedWrite { write, device: entry.device.clone(), authorization, context })
+                (
+                    origin.rank,
+                    AdmittedWrite { write, device: entry.device.clone(), authorization, context, content: None },
+                )
             });
             let (if_version, read_version) = (conditions.if_version, conditions.read_version);
             admitted.write.changes.push(Change {

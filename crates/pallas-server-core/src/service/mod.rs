@@ -9,6 +9,7 @@ mod authorization;
 mod block_turns;
 mod bundler;
 mod congestion;
+mod content_turns;
 mod credit;
 mod enrolment;
 mod erasure_gate;
@@ -49,6 +50,7 @@ use pallas_wire::write::{AdmittedWrite, Receipt};
 use self::admission::{Admission, Offer, Selection};
 use self::allowance::{Allowance, Demand};
 use self::congestion::CongestionControl;
+use self::content_turns::ContentTurns;
 pub(crate) use self::credit::INITIAL_CREDIT_BYTES;
 use self::enrolment::Enrolments;
 use self::erasure_gate::Knowledge;
@@ -97,6 +99,7 @@ pub(crate) struct Service {
     admission: Admission,
     congestion: CongestionControl,
     turns: UploadTurns,
+    content_turns: ContentTurns,
     /// Whether enough backlogs wait for their devices to encode blocks.
     uses_blocks: bool,
     /// The connections whose block is being decoded, and whether it starts their outbox.
@@ -151,6 +154,7 @@ impl Service {
             admission,
             congestion: CongestionControl::new(),
             turns: UploadTurns::new(),
+            content_turns: ContentTurns::default(),
             uses_blocks: false,
             decoding_blocks: BTreeMap::new(),
             startup_end: context.now + startup_duration,
@@ -171,7 +175,7 @@ impl Service {
     }
 
     pub fn next_deadline(&self) -> Option<Instant> {
-        self.next_round_time.into_iter().chain(self.turns.next_deadline).min()
+        self.next_round_time.into_iter().chain(self.turns.next_deadline).chain(self.content_turns.next_deadline).min()
     }
 
     /// Returns whether the link is still reserved for the first write of each device, and for reads.
@@ -245,6 +249,13 @@ impl Service {
                     self.admission.returning_outboxes.finish_legacy_backlog(connection);
                 }
             }
+            ClientRequest::RequestContentTurn { byte_count } => {
+                self.request_content_turn(context, roster, connection, byte_count)
+            }
+            ClientRequest::ContentTurn { parts, remaining_bytes } => {
+                self.handle_content_turn(context, roster, connection, parts, remaining_bytes)
+            }
+            ClientRequest::DiscardContent(chunk_id) => self.admission.content.discard_chunk(connection, &chunk_id),
             ClientRequest::Read(request) => {
                 self.reads.push_read(context, roster, replicator.rounds().last_started() + 1, connection, request);
             }
@@ -322,6 +333,7 @@ impl Service {
         self.admission.remove_connection(connection);
         self.congestion.remove_connection(connection);
         self.turns.remove_connection(connection);
+        self.content_turns.remove_connection(connection);
         self.decoding_blocks.remove(&connection);
     }
 
@@ -344,6 +356,7 @@ impl Service {
         self.update_drain_state(context, replicator);
         self.expedite_seal(context);
         self.turns.cancel_late_turns(context);
+        self.content_turns.cancel_late_turns(context);
         self.request_blocks(context, roster);
         self.salvage.on_tick(context, roster, &mut self.admission);
     }
@@ -367,12 +380,9 @@ impl Service {
     }
 
     pub fn update_space(&mut self, context: &mut Context, roster: &Roster, replicator: &mut Replicator) {
-        self.budget.refresh_space(
-            context,
-            roster,
-            replicator,
-            &Vec::from_iter(self.admission.waiting.values().copied()),
-        );
+        let demands =
+            Vec::from_iter(self.admission.waiting.values().copied().chain(self.list_content_demands(context)));
+        self.budget.refresh_space(context, roster, replicator, &demands);
         self.admission.resume_waiting(self.compute_allowance(context, replicator));
         let saved = replicator.saved();
         if self.abandoned_chunks.contains(&saved.batch) && self.unapplied.is_empty() {
@@ -401,12 +411,14 @@ impl Service {
         }
         self.salvage.admit_planned_writes(context, &mut self.admission);
         self.push_erasure_writes(context.archive.take_erasure_writes());
+        self.collect_placed_content(context, roster);
         self.reads.answer_confirmed(context, roster, replicator.rounds().last_confirmed());
         if self.get_next_round_time(context, replicator).is_some_and(|time| time <= context.now) {
             self.start_round(context, roster, replicator);
         }
         self.next_round_time = self.get_next_round_time(context, replicator);
         self.advance_uploads(context, roster, replicator);
+        self.advance_content(context, roster);
         while let Some((connection, bytes)) =
             self.admission.grants.pop_grant(context.now, |other| roster.is_in_use(other))
         {
@@ -510,6 +522,7 @@ impl Service {
         };
         let batch = self.log.append_batch_with(batch.encrypt(&context.config.keyring), |_| chunked_writes);
         context.archive.ledger_mut().reserve_batch(batch.end, segment_bytes, batch.is_sealable);
+        context.archive.record_logged_content(batch.end.batch, &batch.writes);
         Some(batch)
     }
 

@@ -2,14 +2,16 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use pallas_codec::entry::WriteId;
-use pallas_wire::write::AdmittedWrite;
+use pallas_wire::write::{AdmittedWrite, compute_content_segment_bytes};
 
 use super::allowance::Demand;
 use super::erasure_gate::Knowledge;
 use super::producer_table::ProducerTable;
-use crate::archive::SpaceUse;
+use crate::archive::{PendingChunk, SpaceUse};
 use crate::effect::Source;
 use crate::tail::encode_large_write;
 
@@ -42,6 +44,8 @@ pub struct OfferedWrite {
     pub prerequisites: Vec<WriteId>,
     /// What the chunks of a large write carry.
     pub chunk_data: Option<Bytes>,
+    /// The value that `admitted` lacks until it enters a batch.
+    pub content: Option<Arc<PendingChunk>>,
     segment_bytes: u64,
 }
 
@@ -59,6 +63,7 @@ impl OfferedWrite {
             knowledge: None,
             prerequisites: Vec::new(),
             chunk_data,
+            content: None,
         }
     }
 
@@ -73,7 +78,9 @@ impl OfferedWrite {
             _ if self.admitted.write.is_bulk() => SpaceUse::Bulk,
             _ => SpaceUse::Record,
         };
-        Demand { batch_bytes: byte_count as u64, segment_bytes: self.segment_bytes, space_use }
+        let content_bytes =
+            self.content.as_ref().map_or(0, |pending| compute_content_segment_bytes(pending.chunk.value.len()));
+        Demand { batch_bytes: byte_count as u64, segment_bytes: self.segment_bytes + content_bytes, space_use }
     }
 }
 

@@ -69,6 +69,11 @@ pub struct EncryptedBatch {
 }
 
 impl Batch {
+    /// Iterates over the stripes with the content of this batch's writes. A copy of the batch needs them (rule A2).
+    pub fn iter_content_stripes(&self) -> impl Iterator<Item = Hash> {
+        self.writes.iter().filter_map(AdmittedWrite::get_content_stripe)
+    }
+
     pub fn encrypt(self, keyring: &Keyring) -> EncryptedBatch {
         let ciphertext = Bytes::from(keyring.encrypt(ENCRYPTION_DOMAIN, &compress(&FORMAT.encode(&self))));
         EncryptedBatch { batch: self, hash: Hash::compute(&ciphertext), ciphertext }

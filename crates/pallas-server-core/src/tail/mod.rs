@@ -1,6 +1,7 @@
 //! The server's side of the tail: the newest batches of the log, erasure-coded on an ensemble.
 
 mod batch;
+mod content;
 mod extent_reader;
 mod local_chain;
 mod recovery;

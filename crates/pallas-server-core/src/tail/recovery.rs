@@ -14,6 +14,7 @@ use pallas_wire::time::Instant;
 use super::batch::{EncryptedBatch, LogBuilder, LoggedBatch};
 use super::extent_reader::{Answer, ExtentReader};
 use super::local_chain::{append_chain, decrypt_batches, insert_local_batches, select_chain};
+use crate::archive::ContentAvailability;
 use crate::context::Context;
 use crate::membership::member_status::list_member_statuses;
 use crate::membership::roster::Roster;
@@ -59,6 +60,10 @@ pub struct TailRecovery {
     sealed: LogPoint,
     log: LogBuilder,
     batches: Vec<LoggedBatch>,
+    /// How many of `batches`, from the first on, have their content.
+    restored_count: usize,
+    /// Whether the end of the log is decided, and only content is missing.
+    awaits_content: bool,
     /// The last of `batches` that is known to have been saved in the extent that lists it.
     saved_position: BatchPosition,
     /// The hashes in the local batch log, once it is loaded.
@@ -82,6 +87,8 @@ impl TailRecovery {
             sealed: value.archive.sealed,
             log: LogBuilder::new(value.archive.sealed),
             batches: Vec::new(),
+            restored_count: 0,
+            awaits_content: false,
             saved_position: value.archive.sealed.batch,
             local_hashes: None,
             fallback_batches: Vec::new(),
@@ -134,6 +141,7 @@ impl TailRecovery {
     pub fn poll_tail(&mut self, context: &mut Context, roster: &Roster) -> Option<RecoveredTail> {
         self.local_hashes.as_ref()?;
         while self.abandoned_extents.is_empty() && self.keep_next_batch(context).is_some() {}
+        let mut content = self.restore_content(context);
         let next_position = self.log.end().batch.next();
         // Only the genesis value has no extent for the next position.
         if self.abandoned_extents.is_empty()
@@ -146,6 +154,13 @@ impl TailRecovery {
             self.abandoned_extents = self.list_salvage_extents();
             let chain = select_chain(&self.fallback_batches, self.log.end());
             self.batches.extend(append_chain(&mut self.log, chain, &self.epoch_history));
+            content = self.restore_content(context);
+        }
+        self.awaits_content = content != ContentAvailability::Restored;
+        if content == ContentAvailability::Blocked && self.excluded.is_some() {
+            self.cut_at_lost_content();
+        } else if self.awaits_content {
+            return None;
         }
         let (placed_end, decodable_end) = (self.find_placed_end(self.excluded.is_none()), self.find_placed_end(true));
         let unplaced = self.batches.iter().filter(|batch| batch.end.batch > placed_end.batch);
@@ -153,6 +168,7 @@ impl TailRecovery {
         if rewrite_bytes > self.max_immediate_rewrite_bytes && context.now - self.start_time < INVENTORY_TIMEOUT {
             return None;
         }
+        context.archive.stop_content_reads();
         if self.count_holders(next_position) > 0 {
             RareState::PartialBatchCut.record();
         }
@@ -177,6 +193,31 @@ impl TailRecovery {
             abandoned_extents,
             received_bytes: self.measure_transfer().0,
         })
+    }
+
+    /// Reads the content of all batches at once, and returns the state of the first that lacks some (rule A3).
+    fn restore_content(&mut self, context: &mut Context) -> ContentAvailability {
+        let mut first_missing = None;
+        for batch in &mut self.batches[self.restored_count..] {
+            match context.restore_content(&mut batch.writes) {
+                ContentAvailability::Restored => self.restored_count += usize::from(first_missing.is_none()),
+                missing => _ = first_missing.get_or_insert(missing),
+            }
+        }
+        first_missing.unwrap_or(ContentAvailability::Restored)
+    }
+
+    /// Ends the log before the first batch that lacks its content, as before one that cannot be decoded.
+    fn cut_at_lost_content(&mut self) {
+        RareState::TailCutAtLostContent.record();
+        self.batches.truncate(self.restored_count);
+        self.log = LogBuilder::new(self.batches.last().map_or(self.sealed, |batch| batch.end));
+        let extents = self.list_salvage_extents();
+        let get_start = |extents: &[Extent]| extents.first().map_or(BatchPosition(u64::MAX), |extent| extent.start);
+        if get_start(&extents) < get_start(&self.abandoned_extents) {
+            self.abandoned_extents = extents;
+        }
+        self.awaits_content = false;
     }
 
     /// Lists the extents after the last sealable batch, because a salvage needs all chunks of an unfinished large write.
@@ -266,8 +307,11 @@ impl TailRecovery {
         (received_bytes, average_bytes * sum_over(ExtentReader::count_missing_fragments))
     }
 
-    /// Names the offline members of the extent that blocks the recovery.
-    pub fn find_needed_devices(&self, roster: &Roster) -> Option<NeededDevices> {
+    /// Names the offline members of the extent that blocks the recovery, or the offline holders of its content.
+    pub fn find_needed_devices(&self, context: &Context, roster: &Roster) -> Option<NeededDevices> {
+        if self.awaits_content {
+            return context.find_needed_content_holders();
+        }
         let position = self.log.end().batch.next();
         let reader = self.get_reader(position)?;
         let ensemble = &reader.extent().ensemble;

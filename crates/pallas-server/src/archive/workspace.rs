@@ -11,6 +11,7 @@ use pallas_server_core::archive::worker::{WorkResult, WorkspaceIo};
 use pallas_server_core::archive::{LocalInventory, SegmentListing, WorkError, WorkOutput};
 use pallas_server_core::erasure::{ErasedValues, ErasureSurvey};
 use pallas_server_core::salvage::QueryFailure;
+use pallas_wire::content::ContentChunk;
 use pallas_wire::query::{Query, QueryResult};
 use pallas_wire::stripe::{FragmentId, StripeContent};
 
@@ -113,6 +114,18 @@ impl WorkspaceIo for DiskWorkspace {
         self.write_segment(|sink| self.store.build_bounded_segment(positions, max_block_bytes, sink))
     }
 
+    fn write_content(&mut self, salt: [u8; 16], chunks: Vec<ContentChunk>) -> WorkResult<StripeContent> {
+        let (hash, stripe) = self.store.encode_content(salt, chunks)?;
+        self.files.write_file(FileId::Stripe(hash), &stripe)?;
+        // A batch that names the stripe counts as durable here (rule T2).
+        self.files.sync_directory()?;
+        Ok(StripeContent { hash, size: stripe.len() as u32 })
+    }
+
+    fn decode_content(&self, stripe: &[u8]) -> WorkResult<Vec<ContentChunk>> {
+        Ok(self.store.decode_content(stripe)?)
+    }
+
     fn survey_erasures(&self, after: WritePosition, seed: [u8; 32]) -> WorkResult<ErasureSurvey> {
         Ok(self.store.survey_erasures(after, seed)?)
     }
@@ -127,6 +140,7 @@ impl From<StoreError> for WorkError {
         match error {
             // The store has already tried the local stripe, so the archive must pull it from the devices.
             StoreError::Damaged { file } => Self::Damaged(file.id),
+            StoreError::StripePending { hash } => Self::Damaged(hash),
             StoreError::Io(error) => error.into(),
             error => Self::from_cause(error),
         }

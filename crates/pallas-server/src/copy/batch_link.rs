@@ -1,10 +1,10 @@
 //! The unencrypted link of each row of the batch log, by which a backup follows the hash chain without the key.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use pallas_codec::hash::Hash;
 use pallas_codec::keyring::Keyring;
-use pallas_codec::versioned::Format;
+use pallas_codec::versioned::{Format, migrate};
 use pallas_server_core::EncryptedBatch;
 use pallas_wire::ids::{BatchPosition, Epoch};
 use serde::{Deserialize, Serialize};
@@ -14,6 +14,8 @@ use super::checked_file::{append_checksum, strip_checksum};
 use super::high_water_mark::HighWaterMark;
 
 const FORMAT: Format = Format::new("the link of a batch", 1);
+/// Written only for a batch that names content.
+const CONTENT_FORMAT: Format = Format::new(FORMAT.name, 2);
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct LogRow {
@@ -32,17 +34,32 @@ pub(super) struct BatchLink {
     pub position_count: Option<u64>,
 }
 
+/// A link, and the stripes that its batch names.
+#[derive(Serialize, Deserialize)]
+struct LinkWithContent(BatchLink, BTreeSet<Hash>);
+
+impl From<BatchLink> for LinkWithContent {
+    fn from(link: BatchLink) -> Self {
+        Self(link, BTreeSet::new())
+    }
+}
+
 impl LogRow {
     pub fn new(batch: StoredBatch, keyring: &Keyring) -> Self {
         let encode_link = |EncryptedBatch { batch, hash, .. }| {
+            let content = BTreeSet::from_iter(batch.iter_content_stripes());
             let position_counts = batch.writes.iter().map(|admitted| admitted.write.position_count());
-            append_checksum(FORMAT.encode(&BatchLink {
+            let link = BatchLink {
                 epoch: batch.epoch,
                 position: batch.position,
                 hash,
                 previous_hash: Some(batch.previous_hash),
                 position_count: batch.chunk.is_none_or(|chunk| !chunk.is_last).then(|| position_counts.sum()),
-            }))
+            };
+            append_checksum(match content.is_empty() {
+                true => FORMAT.encode(&link),
+                false => CONTENT_FORMAT.encode(&LinkWithContent(link, content)),
+            })
         };
         Self { link: EncryptedBatch::decrypt(keyring, batch.ciphertext.clone()).ok().map(encode_link), batch }
     }
@@ -61,13 +78,22 @@ impl LogRow {
                 .is_some_and(|link| link.epoch < mark.batch_epoch && link.epoch.branch() != mark.batch_epoch.branch())
     }
 
+    /// Returns the stripes with the content of the batch (rule A2).
+    pub fn list_content_stripes(&self) -> BTreeSet<Hash> {
+        self.decode_link().map(|LinkWithContent(_, content)| content).unwrap_or_default()
+    }
+
     /// Returns `None` if the row is damaged. Of a row without a link, only the position is known.
     fn verify_link(&self) -> Option<BatchLink> {
         let hash = Hash::compute(&self.batch.ciphertext);
-        let Some(encoded) = &self.link else {
+        if self.link.is_none() {
             return Some(BatchLink { position: self.batch.position, hash, ..BatchLink::default() });
-        };
-        FORMAT.decode::<BatchLink>(strip_checksum(encoded)?).ok().filter(|link| link.hash == hash)
+        }
+        self.decode_link().map(|LinkWithContent(link, _)| link).filter(|link| link.hash == hash)
+    }
+
+    fn decode_link(&self) -> Option<LinkWithContent> {
+        CONTENT_FORMAT.decode_migrating(strip_checksum(self.link.as_ref()?)?, &[migrate::<BatchLink, _>]).ok()
     }
 }
 
@@ -90,10 +116,16 @@ pub(super) fn find_chain_end(rows: &[&LogRow], sealed: BatchPosition) -> Option<
     chain_ends.into_values().flatten().max_by_key(|link| (link.epoch, link.position))
 }
 
+/// Returns the stripes with the content of those of `rows` whose chain leads to `end`, from the batch after `sealed`.
+pub(super) fn list_chain_content(rows: &[&LogRow], sealed: BatchPosition, end: BatchLink) -> BTreeSet<Hash> {
+    let links = rows.iter().filter_map(|row| row.decode_link()).filter(|link| link.0.position > sealed);
+    let links = BTreeMap::from_iter(links.map(|link| (link.0.hash, link)));
+    let chain = std::iter::successors(links.get(&end.hash), |link| links.get(&link.0.previous_hash?));
+    chain.flat_map(|LinkWithContent(_, content)| content).copied().collect()
+}
+
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeSet;
-
     use pallas_codec::entry::WritePosition;
 
     use super::super::value_file::ValueFile;

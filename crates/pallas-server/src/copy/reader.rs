@@ -69,6 +69,7 @@ impl CopyReader {
             let write_ids = Vec::from_iter(tail.writes.iter().map(|admitted| admitted.write.id));
             tail.writes.drain(..store.find_receipts(&write_ids)?.len());
         }
+        let unreadable_content_count = restore_content(&store, &stripes, &mut tail);
         store.apply(WritePosition(store.get_position().0 + 1), &tail.writes)?;
 
         tail.end.write = store.get_position();
@@ -89,12 +90,24 @@ impl CopyReader {
         let gaps = snapshot.list_gaps(ReadableLog {
             end: tail.end,
             last_epoch: value.and_then(|value| value.epoch_history.last().copied()),
-            unreadable_stripe_count: manifest.unreadable_stripes.len().max(skipped_count),
+            unreadable_stripe_count: (manifest.unreadable_stripes.len() + unreadable_content_count).max(skipped_count),
             is_truncated: tail.is_truncated,
             has_sealed_writes: has_newest_seal && tail.end.write >= snapshot.get_sealed_position(),
         });
         Ok(Self { store, gaps, _scratch: scratch })
     }
+}
+
+/// Gives the writes of `tail` their content, and returns how many lack it. Their uploads then fail as incomplete.
+fn restore_content(store: &RecordStore, stripes: &StripeFiles, tail: &mut LocalTail) -> usize {
+    let mut missing_count = 0;
+    for admitted in &mut tail.writes {
+        let Some(hash) = admitted.get_content_stripe() else { continue };
+        let chunks = stripes.read_verified_stripe(hash).and_then(|stripe| store.decode_content(&stripe).ok());
+        missing_count += usize::from(!admitted.write.restore_content(&chunks.unwrap_or_default()));
+        admitted.content = None;
+    }
+    missing_count
 }
 
 /// Returns the newest value whose stripes are all readable, or else the newest whose root is.

@@ -16,9 +16,10 @@ use pallas_server_core::local_copy::{LocalValue, ValueSummary};
 use pallas_wire::compatibility::FormatLevel;
 use pallas_wire::ids::{BranchId, Epoch};
 use pallas_wire::register::RegisterValue;
+use pallas_wire::write::AdmittedWrite;
 use serde::{Deserialize, Serialize};
 
-use super::batch_link::{LogRow, find_chain_end};
+use super::batch_link::{LogRow, find_chain_end, list_chain_content};
 use super::batch_log::StoredBatch;
 use super::checked_file::{ReadError, append_checksum, decode_checked_file_with};
 use super::high_water_mark::HighWaterMark;
@@ -81,7 +82,7 @@ impl ValueFile {
         Some(LocalValue { summary: self.summary.clone(), value: FORMAT.decode(&encoded).ok()? })
     }
 
-    /// Adds the intact ones of `rows`, and extends the summary to the end of their hash chain. Returns whether a batch
+    /// Adds the intact ones of `rows`, and extends the summary to the end of their hash chain, and by their content. Returns whether a batch
     /// after that end is damaged or missing. Without `keyring`, only `mark` shows where a chain of another branch ends.
     pub fn attach_batches(
         &mut self,
@@ -93,15 +94,20 @@ impl ValueFile {
         let (mut intact, damaged): (Vec<_>, Vec<_>) = rows.iter().partition(|row| row.is_intact(keyring));
         let had_batches = !self.batches.is_empty();
         self.batches.extend(intact.iter().map(|row| row.batch.clone()));
+        self.summary.stripes.optional.extend(intact.iter().flat_map(|row| row.list_content_stripes()));
         intact.retain(|row| mark.is_none_or(|mark| !row.is_source_of_salvage(mark)));
         let tail = keyring.and_then(|keyring| self.read_tail(keyring));
         let summary = &mut self.summary;
         let last_write = summary.last_write.unwrap_or(summary.sealed_position);
-        if let Some(LocalTail { end, .. }) = &tail {
+        if let Some(LocalTail { end, writes, .. }) = &tail {
+            summary.stripes.required.extend(writes.iter().filter_map(AdmittedWrite::get_content_stripe));
             (summary.last_batch, summary.last_write) = (end.batch, Some(end.write));
         } else if let Some(end) = find_chain_end(&intact, summary.last_batch) {
             // Only the encrypted value shows which batches of an earlier epoch count.
             let position_count = end.position_count.filter(|_| end.epoch >= summary.version.epoch);
+            if end.epoch >= summary.version.epoch {
+                summary.stripes.required.extend(list_chain_content(&intact, summary.last_batch, end));
+            }
             summary.last_batch = end.position;
             summary.last_write = position_count.map(|count| WritePosition(last_write.0 + count));
         } else if !had_batches && intact.is_empty() {

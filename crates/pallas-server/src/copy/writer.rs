@@ -121,7 +121,8 @@ impl CopyWriter {
             if !copy.reread_values() {
                 return list_stripes(&copy.directory);
             }
-            Ok(&copy.values.list_retained_stripes() | &copy.unlisted_stripes)
+            let Ok(content) = copy.list_logged_content() else { return list_stripes(&copy.directory) };
+            Ok(&(&content | &copy.unlisted_stripes) | &copy.values.list_retained_stripes())
         })
     }
 
@@ -197,6 +198,8 @@ struct LocalCopy {
     salvaged_states: Vec<ValueSummary>,
     /// Whether the batch log has had no batches of other branches since it was last read.
     has_only_own_batches: bool,
+    /// The stripes that the rows of the batch log name, or `None` if rows may have been deleted since they were read.
+    logged_content: Option<BTreeSet<Hash>>,
 }
 
 impl LocalCopy {
@@ -216,6 +219,7 @@ impl LocalCopy {
             selected_genesis: None,
             salvaged_states: Vec::new(),
             has_only_own_batches: false,
+            logged_content: None,
             unlisted_stripes: if values.values.is_empty() { list_stripes(directory)? } else { BTreeSet::new() },
             values,
         })
@@ -230,6 +234,14 @@ impl LocalCopy {
             }
         }
         self.values.require_readable().is_ok()
+    }
+
+    fn list_logged_content(&mut self) -> Result<BTreeSet<Hash>, CopyError> {
+        if self.logged_content.is_none() {
+            self.logged_content =
+                Some(self.batch_log.load_batches()?.iter().flat_map(LogRow::list_content_stripes).collect());
+        }
+        Ok(self.logged_content.clone().unwrap_or_default())
     }
 
     fn take_snapshot(&mut self) -> Result<(CopySnapshot, BTreeSet<LogRow>), CopyError> {
@@ -279,6 +291,9 @@ impl LocalCopy {
 
     /// A write is confirmed only once the mark covers it, so that no power loss can hide later damage to the batch log.
     fn append_batches(&mut self, rows: &[LogRow], last_position: BatchPosition) -> Result<(), CopyError> {
+        self.logged_content
+            .iter_mut()
+            .for_each(|content| content.extend(rows.iter().flat_map(LogRow::list_content_stripes)));
         self.batch_log.append_batches(rows)?;
         Ok(self.mark_writer.record_batch(self.epoch, last_position)?)
     }
@@ -339,7 +354,7 @@ impl LocalCopy {
         // Only a salvage reads the former. In the log, they would bring erased values back into each backup.
         let (unlogged, missing): (Vec<_>, Vec<_>) = usable.partition(|batch| self.precedes_epoch(batch, first_epoch));
         let missing = Vec::from_iter(missing.into_iter().map(|batch| LogRow::new(batch, &self.keyring)));
-        self.has_only_own_batches = false;
+        (self.has_only_own_batches, self.logged_content) = (false, None);
         self.batch_log.append_batches(&missing)?;
         if let Some(last) = logged.last().max(missing.last().map(|row| &row.batch)) {
             // Any epoch may have discarded these batches, so they are recorded under the lowest.
@@ -372,7 +387,7 @@ impl LocalCopy {
             let rows = self.batch_log.load_batches()?;
             let batches = rows.iter().map(|row| &row.batch).filter(|batch| self.precedes_epoch(batch, first_epoch));
             self.batch_log.delete_batches(&Vec::from_iter(batches))?;
-            self.has_only_own_batches = true;
+            (self.has_only_own_batches, self.logged_content) = (true, None);
         }
         Ok(())
     }
@@ -402,6 +417,7 @@ impl LocalCopy {
         self.values.remove_superseded_values(&BTreeSet::new(), &BTreeSet::new())?;
         // An unreadable value of another branch may need the batches.
         if local.summary.is_complete && self.values.require_readable().is_ok() {
+            self.logged_content = None;
             self.batch_log.trim_batches(local.summary.last_batch)?;
             // Only a forced recovery can have gone on without their batches.
             if local.summary.version.epoch.branch() == 0

@@ -19,6 +19,7 @@ use parking_lot::Mutex;
 
 use super::PositionRange;
 use super::block::{Block, is_entry_before};
+use super::content::list_packs;
 use super::dictionary::{DictionaryPart, write_dictionary};
 use super::error::Result;
 use super::external_value::{ExternalValue, may_have_external_value, select_external_values};
@@ -56,7 +57,7 @@ pub struct BuiltStripe {
     pub size: u64,
     /// Whether a merged segment already had this stripe. The sink did not receive it.
     pub is_reused: bool,
-    /// Whether the stripe holds only the bytes of one attachment chunk.
+    /// Whether the stripe holds only chunks of attachments.
     pub is_attachment: bool,
 }
 
@@ -68,6 +69,10 @@ pub(super) struct SegmentBuilder<'a> {
     pub erased_values: &'a ErasedValues,
     pub inputs: Vec<&'a Segment>,
     input_values: HashMap<WritePosition, &'a ExternalValue>,
+    /// The stripes of the inputs that have several chunks.
+    packs: HashSet<Hash>,
+    /// Those of them that have one of `erased_values`. Their other chunks move to new packs.
+    pub outdated_packs: HashSet<Hash>,
     priority: Priority,
     limiter: EncoderLimiter,
 }
@@ -82,7 +87,11 @@ impl<'a> SegmentBuilder<'a> {
         let inputs = view.segments.iter().map(|segment| &**segment);
         let inputs = inputs.filter(|segment| segment.overlaps_positions(positions)).collect_vec();
         let values = inputs.iter().flat_map(|segment| segment.list_external_values());
-        let input_values = values.map(|value| (value.reference.position, value)).collect();
+        let input_values: HashMap<_, _> = values.map(|value| (value.reference.position, value)).collect();
+        let packs = list_packs(input_values.values().copied().filter(|value| value.is_listed()));
+        let erased = erased_values.iter().filter_map(|(_, position)| input_values.get(position));
+        let outdated_packs =
+            erased.map(|value| value.reference.stripe_hash).filter(|hash| packs.contains(hash)).collect();
         let priority = if view.tail.overlaps_positions(positions) { Priority::Normal } else { Priority::Background };
         Self {
             files,
@@ -91,6 +100,8 @@ impl<'a> SegmentBuilder<'a> {
             erased_values,
             inputs,
             input_values,
+            packs,
+            outdated_packs,
             priority,
             limiter: EncoderLimiter::default(),
         }
@@ -115,8 +126,10 @@ impl<'a> SegmentBuilder<'a> {
         let snapshot_collector = Some(SnapshotCollector::new(view, *self.positions.start()));
         let contents =
             BlockSplitter { entries: self.scan_entries(true).peekable(), snapshot_collector, max_block_bytes };
-        let outputs =
-            map_in_parallel(contents, priority, |content| self.build_block(content, raw_bytes, &dictionary, sink))?;
+        let placed = self.adopt_placed_content()?;
+        let outputs = map_in_parallel(contents, priority, |content| {
+            self.build_block(content, raw_bytes, &dictionary, &placed, sink)
+        })?;
         drop(dictionary);
 
         let (blocks, values): (Vec<_>, Vec<_>) = outputs.into_iter().unzip();
@@ -202,9 +215,13 @@ impl<'a> SegmentBuilder<'a> {
 
     /// Returns `entry` as the new segment holds it.
     ///
-    /// A later marker does not apply, because a segment in between may have edits that depend on `entry`.
+    /// A later marker does not apply, because a segment in between may have edits that depend on `entry`. Nor does any to
+    /// a chunk in a pack, which must stay visible to a survey until a rewrite replaces that pack.
     pub fn filter_entry(&self, entry: LogEntry) -> Option<LogEntry> {
-        let is_erased = self.view.erasures.is_erased_by(&entry.key, entry.position, *self.positions.end())
+        let is_packed =
+            self.find_missing_value(&entry).is_some_and(|value| self.packs.contains(&value.reference.stripe_hash));
+        let is_erased = !is_packed
+            && self.view.erasures.is_erased_by(&entry.key, entry.position, *self.positions.end())
             || self.find_missing_value(&entry).is_some_and(ExternalValue::is_erased)
             || !self.erased_values.is_empty() && self.erased_values.contains(&(entry.key.clone(), entry.position));
         self.positions.contains(&entry.position).then(|| if is_erased { remove_value(entry) } else { entry })
@@ -219,13 +236,13 @@ impl<'a> SegmentBuilder<'a> {
         Box::new(entries.filter_map_ok(|entry| self.filter_entry(entry)).fuse().map(|entry| {
             let entry = entry?;
             match self.find_missing_value(&entry).filter(|value| !value.is_opaque()) {
-                Some(external) => Ok(LogEntry { value: external.read_value()?, ..entry }),
+                Some(external) => Ok(LogEntry { value: external.read_value(&entry.key)?, ..entry }),
                 None => Ok(entry),
             }
         }))
     }
 
-    fn find_missing_value(&self, entry: &LogEntry) -> Option<&'a ExternalValue> {
+    pub fn find_missing_value(&self, entry: &LogEntry) -> Option<&'a ExternalValue> {
         may_have_external_value(entry).then(|| self.input_values.get(&entry.position).copied()).flatten()
     }
 
@@ -234,9 +251,10 @@ impl<'a> SegmentBuilder<'a> {
         BlockContent { mut entries, snapshots }: BlockContent,
         segment_raw_bytes: u64,
         dictionary: &Dictionary,
+        placed: &HashMap<WritePosition, ExternalValue>,
         sink: StripeSink<'_>,
     ) -> Result<(Block, Vec<ExternalValue>)> {
-        let values = self.extract_external_values(&mut entries, sink)?;
+        let values = self.extract_external_values(&mut entries, placed, sink)?;
         let metadata = BlockMetadata {
             value_bytes: entries.iter().map(|entry| entry.value.len() as u64).sum(),
             segment_raw_bytes,
@@ -252,11 +270,20 @@ impl<'a> SegmentBuilder<'a> {
         Ok((block, values))
     }
 
-    /// Empties the values of `entries` that belong in stripes of their own, and returns them.
-    fn extract_external_values(&self, entries: &mut [LogEntry], sink: StripeSink<'_>) -> Result<Vec<ExternalValue>> {
+    /// Empties the values of `entries` that belong in stripes of their own, and returns them. Those in `placed` have one.
+    fn extract_external_values(
+        &self,
+        entries: &mut [LogEntry],
+        placed: &HashMap<WritePosition, ExternalValue>,
+        sink: StripeSink<'_>,
+    ) -> Result<Vec<ExternalValue>> {
         let (selected_positions, mut values) = (select_external_values(entries), Vec::new());
+        let repacked = self.repack_values(entries, placed, sink)?;
         for entry in entries {
-            if selected_positions.contains(&entry.position) || self.find_missing_value(entry).is_some() {
+            if let Some(value) = placed.get(&entry.position).or_else(|| repacked.get(&entry.position)) {
+                values.push(value.clone());
+                entry.value = Default::default();
+            } else if selected_positions.contains(&entry.position) || self.find_missing_value(entry).is_some() {
                 let create_value = || ExternalValue::create(self.files, entry, sink);
                 values.push(match self.input_values.get(&entry.position) {
                     Some(&existing) => existing.clone(),
@@ -275,7 +302,7 @@ fn list_stripes(segment: &Segment) -> impl Iterator<Item = BuiltStripe> {
     let references = segment.list_external_values().filter(|value| !value.is_lost()).map(|value| value.reference);
     let values = references.map(|value| (value.stripe_hash, value.stripe_size, value.is_attachment));
     let describe_stripe = |(hash, size, is_attachment)| BuiltStripe { hash, size, is_reused: false, is_attachment };
-    parts.chain(blocks).chain(values).map(describe_stripe)
+    parts.chain(blocks).chain(values.unique()).map(describe_stripe)
 }
 
 /// With `is_last_use`, deletes each staged block once it is read, so that a bulk load never holds its data twice.

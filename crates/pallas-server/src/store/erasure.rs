@@ -1,5 +1,6 @@
 //! Runs the plans and surveys of erasures on the current view.
 
+use itertools::Itertools;
 use pallas_codec::entry::{RecordKey, WritePosition};
 use pallas_model::erasure::ErasureIndex;
 use pallas_server_core::erasure::{
@@ -9,6 +10,7 @@ use pallas_wire::erasure::{ErasureMarker, ErasureTarget};
 use pallas_wire::identity::Access;
 
 use super::error::Result;
+use super::external_value::ExternalValue;
 use super::segment::Segment;
 use super::{RecordStore, SegmentListing, View};
 
@@ -60,8 +62,14 @@ impl RecordStore {
             for segment in view.segments.iter().filter(|segment| !segment.has_gaps) {
                 let values =
                     survey.stored_values.iter().filter_map(|&(_, position)| segment.get_external_value(position));
-                let chunks = values.filter(|value| value.reference.is_attachment);
-                survey.attachment_stripes.extend(chunks.map(|chunk| chunk.reference.stripe_hash));
+                let get_hash = |value: &ExternalValue| value.reference.stripe_hash;
+                let mut erased_counts = values.filter(|value| value.reference.is_attachment).map(get_hash).counts();
+                // A pack with other chunks is rewritten instead.
+                if !erased_counts.is_empty() {
+                    let counts = segment.list_external_values().map(get_hash).counts();
+                    erased_counts.retain(|hash, erased_count| counts[hash] == *erased_count);
+                }
+                survey.attachment_stripes.extend(erased_counts.into_keys());
             }
             Ok(survey)
         })?;

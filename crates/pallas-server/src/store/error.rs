@@ -19,6 +19,8 @@ pub enum StoreError {
     /// The read can succeed once the stripe with `hash` is ingested.
     #[error("the stripe {hash} of an attachment is not restored yet")]
     StripePending { hash: Hash },
+    #[error("write {0} lacks the content that its batch names")]
+    MissingContent(pallas_codec::entry::WriteId),
     #[error("a stripe cannot be read: {0}")]
     Decode(#[from] DecodeError),
     #[error("a block is empty, or its entries are not sorted by key and position")]

@@ -1,4 +1,4 @@
-//! Large incompressible values. Each has a stripe of its own, which merges take over unchanged.
+//! Chunks of attachments and large incompressible values. They are in stripes of their own, which merges take over.
 
 use std::collections::HashSet;
 use std::sync::Arc;
@@ -7,10 +7,11 @@ use bytes::Bytes;
 use itertools::Itertools;
 use pallas_codec::block::Dictionary;
 use pallas_codec::compression::compress;
-use pallas_codec::entry::{LogEntry, Operation, WritePosition};
+use pallas_codec::entry::{LogEntry, Operation, RecordKey, WritePosition};
 use pallas_codec::hash::Hash;
 use pallas_wire::collection::CHUNK_COLLECTION;
 
+use super::content::find_packed_value;
 use super::error::{Result, StoreError};
 use super::file_name::{FileKind, FileName};
 use super::files::FileSet;
@@ -73,13 +74,17 @@ impl ExternalValue {
         Ok(Self { reference, availability: Availability::Stored, file })
     }
 
-    pub fn read_value(&self) -> Result<Bytes> {
+    /// `key` is that of the value's entry.
+    pub fn read_value(&self, key: &RecordKey) -> Result<Bytes> {
         match self.availability {
             Availability::Pending if !self.file.has_valid_root() => {
                 Err(StoreError::StripePending { hash: self.reference.stripe_hash })
             }
             Availability::Placeholder => Ok(vec![0; self.reference.value_size as usize].into()),
-            _ => self.file.read_content(),
+            _ => match self.file.read_content::<Bytes>()? {
+                value if value.len() as u64 == self.reference.value_size => Ok(value),
+                pack => find_packed_value(&pack, &key.id).ok_or_else(|| self.file.report_damage()),
+            },
         }
     }
 
@@ -112,7 +117,7 @@ pub(super) fn ingest_value(files: &FileSet, id: Hash, block: &[u8]) -> Result<()
     write_value_file(files, id, &entry.value).map(drop)
 }
 
-fn write_value_file(files: &FileSet, id: Hash, value: &Bytes) -> Result<Arc<PageFile>> {
+pub(super) fn write_value_file(files: &FileSet, id: Hash, value: &Bytes) -> Result<Arc<PageFile>> {
     PageFileWriter::new(files, FileName { kind: FileKind::Value, id }).finish_with_content(value)
 }
 

@@ -12,9 +12,10 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::block::{Block, BlockWriter};
+use super::content::encode_value_file;
 use super::dictionary::{DictionaryPart, read_dictionary};
 use super::error::Result;
-use super::external_value::ingest_value;
+use super::external_value::{ingest_value, write_value_file};
 use super::file_name::{FileKind, FileName};
 use super::files::FileSet;
 use super::page_file::PageFile;
@@ -85,6 +86,9 @@ impl Ingester {
             StripePayload::Block { block, metadata } => (block, BlockMetadata::decode(&metadata)?, form),
             StripePayload::BlockWithoutMetadata(block) => (block, BlockMetadata::default(), BlockForm::Decoded),
             StripePayload::Value(block) => return ingest_value(files, stripe_hash, &block),
+            StripePayload::Content { chunks, .. } => {
+                return write_value_file(files, stripe_hash, &encode_value_file(&chunks)).map(drop);
+            }
             StripePayload::DictionaryPart(header, content) => {
                 let _part = DictionaryPart::create(files, stripe_hash, header, &content, stripe.len())?;
                 return self.ingest_deferred_blocks(files, header.dictionary_hash);

@@ -8,6 +8,7 @@ mod bulk_load;
 mod cache;
 mod checkpoints;
 mod checksum;
+mod content;
 mod dictionary;
 mod erasure;
 mod error;

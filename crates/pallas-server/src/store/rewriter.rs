@@ -68,6 +68,15 @@ impl<'a> SegmentRewriter<'a> {
             byte_count += block.summary.stripe_size;
             selected.push(block);
         }
+        // A pack stays listed while any block names it, but only its erased chunks make a survey ask for a rewrite.
+        for block in segment.list_blocks().filter(|_| !builder.outdated_packs.is_empty()) {
+            let references = block.read_value_references()?;
+            if references.iter().any(|reference| builder.outdated_packs.contains(&reference.stripe_hash))
+                && selected.iter().all(|other| other.file.name != block.file.name)
+            {
+                selected.push(block);
+            }
+        }
         if let Some(newest) =
             parts.last().map(|part| part.summary.header.dictionary_hash).filter(|_| pending.peek().is_none())
         {
@@ -94,7 +103,13 @@ impl<'a> SegmentRewriter<'a> {
             let entries = block.scan_all().filter_map_ok(|entry| builder.filter_entry(entry)).try_collect()?;
             let mut snapshots = block.read_snapshots(view.count_lost_entries())?;
             snapshots.retain(|snapshot| !view.erasures.is_erased(&snapshot.key, snapshot.position));
-            builder.build_block(BlockContent { entries, snapshots }, segment.sum_raw_bytes(), dictionary, sink)
+            builder.build_block(
+                BlockContent { entries, snapshots },
+                segment.sum_raw_bytes(),
+                dictionary,
+                &Default::default(),
+                sink,
+            )
         })?;
         let selected_ids: HashSet<Hash> = selected.iter().map(|block| block.file.name.id).collect();
         for block in segment.list_blocks().filter(|block| !selected_ids.contains(&block.file.name.id)) {

@@ -43,7 +43,7 @@ pub(super) struct Segment {
 
 /// Identifies a segment by the set of its stripes.
 pub(super) fn compute_segment_id(stripe_hashes: impl Iterator<Item = Hash>) -> Hash {
-    Hash::compute(&stripe_hashes.sorted().flat_map(|id| id.0).collect_vec())
+    Hash::compute(&stripe_hashes.sorted().dedup().flat_map(|id| id.0).collect_vec())
 }
 
 impl Segment {
@@ -170,7 +170,7 @@ impl Segment {
             None => Some(entry),
             Some(external) if external.is_lost() => None,
             Some(external) if external.is_erased() => Some(remove_value(entry)),
-            Some(external) => Some(LogEntry { value: external.read_value()?, ..entry }),
+            Some(external) => Some(LogEntry { value: external.read_value(&entry.key)?, ..entry }),
         })
     }
 

@@ -7,6 +7,7 @@ use pallas_codec::entry::{LogEntry, RecordKey, WritePosition};
 use pallas_codec::hash::Hash;
 use pallas_codec::keyring::Keyring;
 use pallas_codec::versioned::{Format, migrate};
+use pallas_wire::content::ContentChunk;
 use serde::{Deserialize, Serialize};
 
 use super::error::{Result, StoreError};
@@ -29,6 +30,11 @@ pub(super) enum StripePayload {
     },
     /// A block of the one entry that a [`ValueReference`] names.
     Value(Bytes),
+    /// Chunks of attachments with distinct ids, all of one segment. From format level 5.
+    Content {
+        salt: [u8; 16],
+        chunks: Vec<ContentChunk>,
+    },
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]

@@ -10,6 +10,7 @@ use rpds::{HashTrieMapSync, RedBlackTreeMapSync};
 
 use super::block::{EntryKey, Feed, create_entry_receipt};
 use super::checkpoints::{Checkpoint, get_value_size};
+use super::content::PlacedContent;
 use super::layer::{Layer, Order};
 use super::rows::Rows;
 use super::table::Row;
@@ -29,6 +30,8 @@ pub(super) struct Tail {
     last_sequences: HashTrieMapSync<ProducerId, u64>,
     /// The current state of records that the tail changed.
     states: HashTrieMapSync<RecordKey, Checkpoint>,
+    /// The entries whose values are in stripes already.
+    pub placed_content: RedBlackTreeMapSync<WritePosition, PlacedContent>,
 }
 
 impl Tail {
@@ -67,6 +70,10 @@ impl Tail {
 
     pub fn list_entries_from(&self, start: WritePosition) -> impl Iterator<Item = &Arc<LogEntry>> {
         self.by_position.range(start..).map(|(_, entry)| entry)
+    }
+
+    pub fn list_placed_content(&self) -> impl Iterator<Item = (&LogEntry, PlacedContent)> {
+        self.placed_content.iter().map(|(position, content)| (&*self.by_position[position], *content))
     }
 
     pub fn scan_in_key_order(&self) -> Rows<'_, LogEntry> {

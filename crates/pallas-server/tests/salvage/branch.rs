@@ -191,7 +191,13 @@ impl Generator {
         let id = WriteId { producer, sequence: self.sequences[device] };
         let write = Write { id, previous_producer_write: None, time_ms: self.get_time_ms(), changes };
         let authorization = Authorization::with_rules(Rules::V0_4);
-        self.save_write(AdmittedWrite { write, device: DEVICE_NAMES[device].into(), authorization, context: None });
+        self.save_write(AdmittedWrite {
+            write,
+            device: DEVICE_NAMES[device].into(),
+            authorization,
+            context: None,
+            content: None,
+        });
     }
 
     fn save_write(&mut self, admitted: AdmittedWrite) {

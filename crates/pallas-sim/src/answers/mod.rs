@@ -211,7 +211,7 @@ impl Simulation {
             let authorization = Authorization::default().upgrade_rules(self.format_level);
             append_writes(
                 &mut self.oracle.log,
-                &[AdmittedWrite { write, device: device.into(), authorization, context }],
+                &[AdmittedWrite { write, device: device.into(), authorization, context, content: None }],
             )[0]
         })
     }

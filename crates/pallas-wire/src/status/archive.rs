@@ -157,6 +157,8 @@ pub enum JobKind {
     Manifest,
     Seal,
     Import,
+    /// The placement of attachments. Release 0.4 cannot decode it, so no status has it.
+    Content,
     Repair,
     Merge,
     Drill,

@@ -6,6 +6,7 @@ use pallas_codec::entry::Outcome;
 use serde::{Deserialize, Serialize};
 
 use crate::compatibility::FormatLevel;
+use crate::content::ContentReference;
 use crate::envelope::WriteContext;
 use crate::erasure::BranchPosition;
 
@@ -103,6 +104,8 @@ pub(super) enum StoredAuthorization {
         overwriting_indexes: BTreeSet<u32>,
         context: Option<WriteContext>,
     },
+    /// For a write whose content is in a stripe.
+    WithContent(ContentReference, Box<StoredAuthorization>),
 }
 
 impl StoredAuthorization {
@@ -155,6 +158,7 @@ impl StoredAuthorization {
             Self::Salvaged { overwriting_indexes } => {
                 Authorization { overwriting_indexes, ..Authorization::with_rules(Rules::V0_4) }
             }
+            Self::WithContent(_, stored) => return stored.into_parts(),
             Self::Ordinary(marker) => return (Authorization::with_rules(Rules::V0_5), Some(WriteContext::new(marker))),
             Self::Full { permission, rules, rejection, is_tag_shared, overwriting_indexes, context } => {
                 return (Authorization { permission, rules, rejection, is_tag_shared, overwriting_indexes }, context);
@@ -189,7 +193,7 @@ mod tests {
         let id = WriteId { producer: ProducerId([1; 12]), sequence: 2 };
         let changes = vec![Change::new(RecordKey::default(), Operation::Delete, "")];
         let write = Write { id, previous_producer_write: None, time_ms: 0, changes };
-        AdmittedWrite { write, device: "".into(), authorization, context }
+        AdmittedWrite { write, device: "".into(), authorization, context, content: None }
     }
 
     #[test]

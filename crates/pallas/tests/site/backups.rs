@@ -146,6 +146,7 @@ fn the_backup_of_a_standby_keeps_its_checkpoints_until_an_erasure() {
 fn a_damaged_batch_of_a_stopped_server_does_not_replace_the_intact_one_in_its_backup() {
     let (site, mut primary, devices) = crate::copies::start_site("");
     devices[0].save_attachment("patients/1/attachments/scan", generate_photo(70_000, 1));
+    devices[0].save_write("PUT", "patients/2", &json!({"scan": hex::encode(generate_photo(70_000, 2))}));
     let expected = site.run_command("export --data-dir primary");
     drop(devices);
     primary.kill();

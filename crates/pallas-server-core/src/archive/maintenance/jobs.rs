@@ -38,6 +38,7 @@ pub(super) enum Purpose {
         space_use: SpaceUse,
     },
     Manifest(SpaceUse),
+    Content,
     /// `originals` are the stripes as they were listed when the repair began.
     Repair {
         originals: BTreeMap<Hash, Arc<Stripe>>,
@@ -59,6 +60,7 @@ impl Job {
             Purpose::Import { .. } => JobKind::Import,
             Purpose::Merge { .. } => JobKind::Merge,
             Purpose::Manifest(_) => JobKind::Manifest,
+            Purpose::Content => JobKind::Content,
             Purpose::Repair { .. } => JobKind::Repair,
         }
     }
@@ -66,6 +68,7 @@ impl Job {
     fn get_space_use(&self) -> SpaceUse {
         match self.purpose {
             Purpose::Seal { .. } => SpaceUse::Seal,
+            Purpose::Content => SpaceUse::Bulk,
             Purpose::Import { .. } | Purpose::Repair { .. } => SpaceUse::Record,
             Purpose::Merge { space_use, .. } | Purpose::Manifest(space_use) => space_use,
         }
@@ -109,6 +112,12 @@ impl Jobs {
         self.unfinished.is_empty()
     }
 
+    /// Returns the local stripes of the unfinished jobs, if all of those place content that is built. Uploads may never pause.
+    pub fn list_unlisted_files(&self) -> Option<Vec<Hash>> {
+        let find_hash = |id| self.running.get(id).filter(|job| job.kind() == JobKind::Content)?.built_hashes.first();
+        self.unfinished.keys().map(|id| find_hash(id).copied()).collect()
+    }
+
     /// Returns `None` once the job is finished or abandoned.
     pub fn get_kind(&self, id: JobId) -> Option<JobKind> {
         self.unfinished.get(&id).copied()
@@ -130,9 +139,10 @@ impl Jobs {
         id
     }
 
-    pub fn start_build(&mut self, context: &mut Context, purpose: Purpose, work: Work) {
+    pub fn start_build(&mut self, context: &mut Context, purpose: Purpose, work: Work) -> JobId {
         let job = self.create_job(context, purpose);
         context.start_work(job, Workspace::Live, work);
+        job
     }
 
     pub fn start_segment_build(
@@ -153,7 +163,12 @@ impl Jobs {
 
     /// Returns whether a job of `kind` may start: there is no other, and the last did not fail just now.
     pub fn may_start(&self, context: &mut Context, kind: JobKind) -> bool {
-        !self.has_unfinished(kind) && self.backoffs.get(&kind).is_none_or(|&(retry_at, _)| context.is_due(retry_at))
+        !self.has_unfinished(kind) && self.is_retry_due(context, kind)
+    }
+
+    /// Returns false during the pause after a failed job of `kind`.
+    pub fn is_retry_due(&self, context: &mut Context, kind: JobKind) -> bool {
+        self.backoffs.get(&kind).is_none_or(|&(retry_at, _)| context.is_due(retry_at))
     }
 
     /// Starts the placement, if the ledger has the space for it.
@@ -287,7 +302,7 @@ impl Jobs {
     }
 
     pub fn iter_statuses(&self) -> impl Iterator<Item = JobStatus> {
-        self.running.iter().map(|(&id, job)| JobStatus {
+        self.running.iter().filter(|(_, job)| job.kind() != JobKind::Content).map(|(&id, job)| JobStatus {
             kind: job.kind(),
             remaining_stripe_count: self.placer.count_remaining_stripes(job.kind(), id),
         })

@@ -4,6 +4,7 @@ use pallas_codec::hash::Hash;
 use pallas_wire::time::Instant;
 
 use super::audit::get_verification_spacing;
+use super::jobs::Jobs;
 use crate::archive::context::Context;
 use crate::archive::effect::{JobId, Work, WorkError, WorkOutput, Workspace};
 use crate::archive::manifest::Manifest;
@@ -68,15 +69,16 @@ impl LocalFiles {
         }
     }
 
-    /// Files are deleted only if `has_unfinished_jobs` is false, because the manifest does not list theirs yet.
-    pub fn reconcile_files(&mut self, context: &mut Context, manifest: &Manifest, has_unfinished_jobs: bool) {
-        let may_clean_up = self.needs_cleanup && !has_unfinished_jobs;
-        if !self.is_updating && (self.needs_install || may_clean_up) && context.is_due(self.retry_at) {
+    /// Files are deleted only while those of the unfinished `jobs` are known, because the manifest does not list them yet.
+    pub fn reconcile_files(&mut self, context: &mut Context, manifest: &Manifest, jobs: &Jobs) {
+        let unlisted = self.needs_cleanup.then(|| jobs.list_unlisted_files()).flatten();
+        if !self.is_updating && (self.needs_install || unlisted.is_some()) && context.is_due(self.retry_at) {
             let work = if std::mem::take(&mut self.needs_install) {
                 Work::InstallSegments(manifest.list_segments())
             } else {
                 self.needs_cleanup = false;
-                Work::RetainStripes(manifest.iter_stripes().map(|stripe| stripe.hash()).collect())
+                let listed = manifest.iter_stripes().map(|stripe| stripe.hash());
+                Work::RetainStripes(listed.chain(unlisted.into_iter().flatten()).collect())
             };
             context.start_work(self.update_job, Workspace::Live, work);
             self.is_updating = true;

@@ -5,6 +5,7 @@
 mod arrivals;
 mod attachment_scan;
 mod audit;
+mod content;
 mod disk_failures;
 mod drill;
 mod edit;
@@ -38,6 +39,7 @@ use pallas_wire::time::Instant;
 use self::arrivals::Arrivals;
 use self::attachment_scan::AttachmentScanner;
 use self::audit::{Auditor, Inventory};
+use self::content::ContentPlacer;
 use self::disk_failures::{DiskFailures, EssentialWork};
 use self::drill::DrillRunner;
 use self::edit::{Edit, PlacedSegment};
@@ -84,6 +86,7 @@ pub(super) struct Maintenance {
     /// Whether some stripe was remote at the last [`Self::run_due_work`].
     is_copy_incomplete: bool,
     presence_loader: Option<PresenceLoader>,
+    pub content: ContentPlacer,
     sealer: Sealer,
     repairer: Repairer,
     attachment_scanner: AttachmentScanner,
@@ -128,6 +131,7 @@ impl Maintenance {
             stripe_states: StripeStates::new(context, restore.remote_stripes, restore.local.stripes),
             disk_failures: DiskFailures::default(),
             presence_loader: unread_page.map(|hash| PresenceLoader::start(context, hash)),
+            content: ContentPlacer::default(),
             sealer: Sealer::default(),
             repairer: Repairer::new(context),
             attachment_scanner: AttachmentScanner::default(),
@@ -287,7 +291,7 @@ impl Maintenance {
             return loader.on_finished(context, result);
         }
         match self.jobs.get_kind(job) {
-            Some(JobKind::Seal) => self.disk_failures.record_result(EssentialWork::Seal, &result),
+            Some(JobKind::Seal | JobKind::Content) => self.disk_failures.record_result(EssentialWork::Seal, &result),
             Some(JobKind::Manifest) => self.disk_failures.record_result(EssentialWork::Manifest, &result),
             _ if job == self.local_files.update_job => {
                 self.disk_failures.record_result(EssentialWork::LocalFiles, &result)
@@ -357,6 +361,12 @@ impl Maintenance {
             Purpose::Manifest(_) => {
                 return self.publisher.on_metadata_placed(context, &mut self.jobs, id, &built_hashes, new_stripes);
             }
+            Purpose::Content => {
+                new_stripes
+                    .into_iter()
+                    .for_each(|stripe| self.content.on_placed(context.now, &mut self.manifest, id, stripe));
+                Vec::new()
+            }
             Purpose::Seal { positions, sealed } | Purpose::Import { positions, sealed } => {
                 vec![Edit::Append { placed: PlacedSegment { segment: create_segment(positions), new_stripes }, sealed }]
             }
@@ -413,6 +423,7 @@ impl Maintenance {
                 self.publisher.abandon_publication(context, &mut self.jobs, &self.manifest, &mut self.garbage);
                 self.publisher.start_floor_publication(&self.manifest, self.root.sealed);
             }
+            JobKind::Content => self.content.on_job_abandoned(id),
             JobKind::Import => self.importer.answer_request(context, Err(AdminError::Failed(reason.to_string()))),
             _ => {}
         }
@@ -421,7 +432,7 @@ impl Maintenance {
     }
 
     pub fn take_proposal(&mut self, context: &Context) -> Option<ArchiveRoot> {
-        self.publisher.take_proposal(context, &self.jobs, self.epoch)
+        self.publisher.take_proposal(context, &self.jobs, &self.content, self.epoch)
     }
 
     /// Returns the manifest of the outstanding proposal, or else the committed one.
@@ -439,7 +450,11 @@ impl Maintenance {
         context.state.ledger.stored_bytes = manifest.sum_stored_bytes(&manifest.segments);
         self.root = root;
         let previous = std::mem::replace(&mut self.manifest, manifest);
+        let unused_content = self.content.on_committed(&previous, &mut self.manifest, self.root.sealed.batch);
         self.garbage.add_unlisted(context, &previous, &self.manifest, jobs.last().copied());
+        if !unused_content.is_empty() {
+            self.garbage.expedite_deletions(&unused_content);
+        }
         self.auditor.on_committed(context, &self.manifest, self.root.deletion_floor);
         if self.rewriter.has_unsettled_markers() {
             let stripes = previous.iter_all_segments().flat_map(|segment| &segment.stripes);
@@ -473,8 +488,11 @@ impl Maintenance {
             let is_local = self.stripe_states.create_local_filter();
             self.garbage.send_deletions(context, &self.manifest, &self.arrivals, self.root.deletion_floor, is_local);
         }
+        if self.content.drop_unused_stripes(context, self.root.sealed.batch) {
+            self.publisher.request_publication();
+        }
         loop {
-            self.local_files.reconcile_files(context, &self.manifest, !self.jobs.is_idle());
+            self.local_files.reconcile_files(context, &self.manifest, &self.jobs);
             if self.local_files.is_current() {
                 self.start_due_jobs(context);
             }
@@ -496,6 +514,7 @@ impl Maintenance {
             self.root.sealed,
             self.importer.is_tail_drained(),
         );
+        self.content.start_due_jobs(context, &mut self.jobs, &self.manifest);
         self.importer.run_due_work(context, &mut self.jobs, &self.manifest, self.root.sealed);
         if self.publisher.is_idle() && !self.garbage.is_backlogged() {
             self.jobs.start_deferred_placement(context);

@@ -10,6 +10,7 @@ use pallas_wire::simulation::Mutation;
 use pallas_wire::stripe::ArchiveRoot;
 use pallas_wire::stripe::{Stamp, Stripe};
 
+use super::content::ContentPlacer;
 use super::edit::Edit;
 use super::garbage::Garbage;
 use super::jobs::{Jobs, Purpose};
@@ -255,11 +256,19 @@ impl Publisher {
         self.queued.get_or_insert_default().splice(..0, edits);
     }
 
-    pub fn take_proposal(&mut self, context: &Context, jobs: &Jobs, epoch: Epoch) -> Option<ArchiveRoot> {
+    pub fn take_proposal(
+        &mut self,
+        context: &Context,
+        jobs: &Jobs,
+        content: &ContentPlacer,
+        epoch: Epoch,
+    ) -> Option<ArchiveRoot> {
         let publication = self.current.as_mut().filter(|publication| publication.step == Step::Ready)?;
         let oldest_job = jobs
             .find_oldest_unfinished(&publication.list_completed_jobs(self.queued.as_deref()))
-            .unwrap_or(context.next_job());
+            .into_iter()
+            .chain(content.find_oldest_job(publication.sealed.batch))
+            .fold(context.next_job(), JobId::min);
         let placement = if Mutation::NoDeletionFloor.is_enabled() { u64::MAX } else { oldest_job.0 };
         let deletion_floor = Stamp { epoch, placement };
         publication.step = Step::Proposed { deletion_floor };

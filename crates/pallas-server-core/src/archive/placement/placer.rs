@@ -101,6 +101,7 @@ pub struct Placer {
     pub class: Class,
     /// The holders that have not answered a request in time. They get no more until they do.
     unresponsive: BTreeSet<HolderId>,
+    /// Content counts as a part of the seal that lists it.
     pub sent_bytes: BTreeMap<JobKind, u64>,
 }
 
@@ -186,7 +187,16 @@ impl Placer {
     }
 
     fn send_fragments(&mut self, context: &mut Context) {
-        for (&(kind, job), state) in &mut self.jobs {
+        // Content has a class of its own, so it neither waits for other jobs nor holds them up.
+        for is_content in [false, true] {
+            self.send_fragments_of(context, is_content);
+        }
+    }
+
+    fn send_fragments_of(&mut self, context: &mut Context, is_content: bool) {
+        for (&(kind, job), state) in
+            self.jobs.iter_mut().filter(|((kind, _), _)| (*kind == JobKind::Content) == is_content)
+        {
             for ActiveStripe { stripe, round, round_count, .. } in &mut state.active {
                 let store_timeout =
                     STORE_TIMEOUT * (1 << round_count.saturating_sub(MAX_ROUNDS).min(MAX_TIMEOUT_DOUBLINGS));
@@ -196,18 +206,21 @@ impl Placer {
                         continue;
                     }
                     // A seal ends only with the commit of its manifest.
-                    let flow =
-                        if matches!(kind, JobKind::Seal | JobKind::Manifest) { Flow::Seal } else { Flow::Placement };
+                    let (flow, class) = match kind {
+                        JobKind::Seal | JobKind::Manifest => (Flow::Seal, self.class),
+                        JobKind::Content => (Flow::ContentPlacement, Class::Attachment),
+                        _ => (Flow::Placement, self.class),
+                    };
                     let byte_count = data.len() as u64;
                     if kind == JobKind::Seal
                         && context.now - *state.first_send_time.get_or_insert(context.now) > MAX_SEAL_DURATION
                     {
                         context.link.inherit_class(context.now, Flow::Seal, Class::Subscription);
                     }
-                    let Some(grant) = context.poll_grant(Transfer::new(flow, self.class, location.holder)) else {
+                    let Some(grant) = context.poll_grant(Transfer::new(flow, class, location.holder)) else {
                         return round.unsent.push_front((location, data));
                     };
-                    *self.sent_bytes.entry(kind).or_default() += byte_count;
+                    *self.sent_bytes.entry(if is_content { JobKind::Seal } else { kind }).or_default() += byte_count;
                     let timeout = store_timeout + grant.cost.get_airtime(byte_count) * TIMEOUT_AIRTIME_MULTIPLE;
                     let turn = context.link.start_turn(context.now, grant, byte_count);
                     round.sent.push(SentFragment { location, expires_at: context.now + timeout, turn });

@@ -84,7 +84,8 @@ impl Admission {
         }
         while let Some(offered) = self.queues.take_write(source, |offered| {
             let write = &offered.admitted.write;
-            self.bundler.accepts_write(&self.producers, write)
+            offered.content.is_none()
+                && self.bundler.accepts_write(&self.producers, write)
                 && !self.erasures.may_alter_write(write)
                 && !self.returning_outboxes.holds_write(offered)
                 && offered.has_prerequisites_in(&self.producers)

@@ -2,6 +2,7 @@
 
 mod bulk_shares;
 mod chunks;
+mod content;
 mod offers;
 mod returning_outboxes;
 
@@ -20,6 +21,7 @@ use pallas_wire::write::{AdmittedWrite, Receipt};
 use self::bulk_shares::BulkShares;
 pub use self::bulk_shares::compute_bulk_share;
 use self::chunks::{Chunks, LargeWrite};
+use self::content::ContentIntake;
 pub use self::offers::{InvalidOffer, Offer};
 use self::returning_outboxes::ReturningOutboxes;
 use super::allowance::{Allowance, Demand};
@@ -69,6 +71,7 @@ pub struct Admission {
     pub enrolments: Enrolments,
     pub queues: OfferQueues,
     pub grants: Grants,
+    pub content: ContentIntake,
     bulk_shares: BulkShares,
     pub bundler: Bundler,
     pub erasures: ErasureGate,
@@ -103,6 +106,7 @@ impl Admission {
             enrolments: Enrolments::default(),
             queues: OfferQueues::default(),
             grants: Grants::default(),
+            content: ContentIntake::default(),
             bulk_shares: BulkShares::default(),
             bundler: Bundler::default(),
             bundle: None,
@@ -142,9 +146,11 @@ impl Admission {
         self.informed_outboxes.retain_writes(|write_id| self.receipt_sources.contains_key(write_id));
     }
 
-    /// Leaves out the sources whose bulk write waits for space: that delays no other, and the status reports a shortage.
+    /// Leaves out the sources whose write waits for its content, or as bulk data for space: that delays no other, and the
+    /// status reports a shortage.
     pub fn has_unanswered_offers(&self) -> bool {
-        self.queues.source_count() > self.waiting.values().filter(|demand| demand.is_bulk()).count()
+        let bulk_count = self.waiting.values().filter(|demand| demand.is_bulk()).count();
+        self.queues.source_count() > bulk_count + self.content.waiting_sources.len()
             || !self.receipt_sources.is_empty()
             || self.has_bundle()
             || !self.bundler.is_empty()
@@ -170,10 +176,13 @@ impl Admission {
         let salvaged = writes.iter().filter(|_| source == Source::Salvage);
         let enrolments =
             Vec::from_iter(salvaged.flat_map(|write| self.enrolments.restore_owner(write, self.format_level)));
-        let offered = enrolments.into_iter().chain(writes).map(|mut admitted| {
+        let offered = Vec::from_iter(enrolments.into_iter().chain(writes).map(|mut admitted| {
             admitted.restrict_to_level(self.format_level);
-            OfferedWrite::new(admitted, true)
-        });
+            let content = self.take_recovered_content(&mut admitted);
+            let mut offered = OfferedWrite::new(admitted, true);
+            offered.content = content;
+            offered
+        }));
         self.queues.push_writes(source, offered);
     }
 
@@ -209,6 +218,7 @@ impl Admission {
     pub fn remove_connection(&mut self, connection: ConnectionId) {
         self.queues.remove_source(Source::Device(connection));
         self.grants.remove_connection(connection);
+        self.content.remove_connection(connection);
         self.bundler.sources.remove(&Source::Device(connection));
         self.erasures.remove_connection(connection);
         self.informed_outboxes.remove_connection(connection);
@@ -267,6 +277,7 @@ impl Admission {
 
     fn take_ready_write(&mut self, source: Source, allowance: Allowance) -> Option<OfferedWrite> {
         self.waiting.remove(&source);
+        self.content.waiting_sources.remove(&source);
         let allows_waiver = !matches!(source, Source::Device(_)) || (self.may_have_gaps && !self.defers_waivers);
         self.queues.take_write(source, |offered| {
             let write = &offered.admitted.write;
@@ -300,7 +311,7 @@ impl Admission {
                 RareState::WriteAwaitedSpace.record();
                 self.waiting.insert(source, offered.get_demand(source));
             }
-            has_space
+            has_space && (self.producers.contains(write.id) || self.content.check_placement(source, offered))
         })
     }
 
@@ -352,7 +363,7 @@ impl Admission {
         } else {
             self.producers.insert(id);
             selection.segment_bytes += segment_bytes;
-            selection.writes.push(offered.admitted);
+            selection.writes.push(offered.into_logged_write());
         }
     }
 

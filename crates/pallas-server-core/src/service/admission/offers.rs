@@ -31,6 +31,8 @@ pub enum InvalidOffer {
     CreditExceeded,
     #[error("write {0} exceeds the limits of a write")]
     LimitExceeded(WriteId),
+    #[error("the content of chunk {0:?} is missing or out of order")]
+    InvalidContent(String),
     #[error("the producer of write {0} belongs to another device")]
     ForeignProducer(WriteId),
 }
@@ -97,8 +99,14 @@ impl Admission {
             let (id, branch, known_marker) = (write.id, context.branch, context.known_marker);
             let authorization = authorize_write(&peer.access, &write).upgrade_rules(self.format_level);
             let is_tag_evaluated = id.producer.has_store_tag() && authorization.rules >= Rules::V0_4;
-            let mut admitted =
-                AdmittedWrite { write, device: peer.name.clone(), authorization, context: Some(context) };
+            let mut admitted = AdmittedWrite {
+                write,
+                device: peer.name.clone(),
+                authorization,
+                context: Some(context),
+                content: None,
+            };
+            let content = self.claim_content(connection, &mut admitted)?;
             if let Some(shared_position) = get_shared_position(branch) {
                 RareState::ForeignEnvelopeOffered.record();
                 if !Mutation::NoVersionLowering.is_enabled() {
@@ -114,7 +122,7 @@ impl Admission {
             let mut offered = OfferedWrite::new(admitted, is_outbox_start && index == 0);
             (offered.is_granted, offered.is_tag_evaluated) = (is_granted, is_tag_evaluated);
             offered.is_returning = other_branch.is_some();
-            offered.is_legacy = is_legacy;
+            (offered.is_legacy, offered.content) = (is_legacy, content);
             offered.knowledge = known_marker
                 .map(|marker| (marker, get_shared_position(marker.branch).unwrap_or(WritePosition(u64::MAX))));
             offered.prerequisites.extend(informed_list_id);

@@ -134,9 +134,12 @@ impl Salvage {
         self.iter_readers().for_each(|reader| reader.request_fragments(context, roster));
         for (&(version, _), source) in &mut self.sources {
             if !awaits_stripes && !Mutation::NoTailSalvage.is_enabled() {
-                let writes = source.take_writes(context.now, roster, &self.states, &mut self.write_counts);
+                let writes = source.take_writes(context, roster, &self.states, &mut self.write_counts);
                 update_salvager(context, |salvager| salvager.push_unsealed_writes(version, source.fork, writes));
             }
+        }
+        if !self.sources.values().any(TailSource::awaits_content) {
+            context.archive.stop_content_reads();
         }
         let is_replaying = self.has_batches || context.archive.salvager().get_current_plan().is_some();
         admission.hold_returning_outboxes(awaits_stripes || is_replaying && !self.is_stalled(context));

@@ -12,6 +12,7 @@ use pallas_wire::simulation::RareState;
 use pallas_wire::time::Instant;
 use pallas_wire::write::AdmittedWrite;
 
+use crate::archive::ContentAvailability;
 use crate::context::Context;
 use crate::effect::Effect;
 use crate::membership::roster::Roster;
@@ -74,7 +75,17 @@ pub(super) struct TailSource {
     start_time: Instant,
     /// The writes after a missing batch, and when they are due.
     deferred_writes: Option<(Instant, Vec<SalvagedWrite>)>,
+    /// The decoded batches that lack content, and those that wait behind one whose content is being fetched.
+    held_batches: BTreeMap<BatchPosition, HeldBatch>,
     batches: BatchSequence,
+}
+
+#[derive(Debug)]
+struct HeldBatch {
+    extent: ExtentId,
+    encrypted: EncryptedBatch,
+    /// Whether the holders of its content are absent, so that it counts as missing, and its other writes have gone ahead.
+    is_skipped: bool,
 }
 
 impl TailSource {
@@ -88,11 +99,22 @@ impl TailSource {
         }
         context.emit_effect(Effect::LoadBatches);
         let batches = BatchSequence::new(tail.extents[0].start, tail.previous_position);
-        Self { readers, fork: tail.fork, start_time: context.now, deferred_writes: None, batches }
+        Self {
+            readers,
+            fork: tail.fork,
+            start_time: context.now,
+            deferred_writes: None,
+            held_batches: BTreeMap::new(),
+            batches,
+        }
     }
 
     pub fn has_batches(&self) -> bool {
-        self.readers.iter().any(ExtentReader::has_batches)
+        self.readers.iter().any(ExtentReader::has_batches) || self.held_batches.values().any(|held| !held.is_skipped)
+    }
+
+    pub fn awaits_content(&self) -> bool {
+        !self.held_batches.is_empty()
     }
 
     pub fn has_deferred_batches(&self, now: Instant) -> bool {
@@ -103,22 +125,34 @@ impl TailSource {
     /// positions of `states` bound the unknown ones.
     pub fn take_writes(
         &mut self,
-        now: Instant,
+        context: &mut Context,
         roster: &Roster,
         states: &[Branch],
         write_counts: &mut BTreeMap<ExtentId, usize>,
     ) -> Vec<SalvagedWrite> {
-        let mut writes = Vec::new();
+        let (now, mut writes, mut is_fetching) = (context.now, Vec::new(), false);
         for reader in &mut self.readers {
-            for batch in reader.take_batches_when_idle(roster) {
+            for encrypted in reader.take_batches_when_idle(roster) {
                 RareState::BatchSalvaged.record();
-                let states = states.iter().filter(|state| state.version.epoch.branch() == self.fork.branch);
-                let seals =
-                    states.map(|state| state.archive.sealed).filter(|sealed| sealed.batch >= batch.batch.position);
-                let max_position = seals.map(|sealed| sealed.write).min();
-                *write_counts.entry(reader.extent().id).or_default() +=
-                    self.batches.add_batch(batch, max_position, &mut writes);
+                let held = HeldBatch { extent: reader.extent().id, encrypted, is_skipped: false };
+                self.held_batches.insert(held.encrypted.batch.position, held);
             }
+        }
+        for (position, mut held) in std::mem::take(&mut self.held_batches) {
+            let states = states.iter().filter(|state| state.version.epoch.branch() == self.fork.branch);
+            let seals = states.map(|state| state.archive.sealed).filter(|sealed| sealed.batch >= position);
+            let max_position = seals.map(|sealed| sealed.write).min();
+            let content = context.restore_content(&mut held.encrypted.batch.writes);
+            is_fetching |= content == ContentAvailability::Fetching;
+            if content == ContentAvailability::Restored && !is_fetching {
+                *write_counts.entry(held.extent).or_default() +=
+                    self.batches.add_batch(held.encrypted, max_position, &mut writes);
+                continue;
+            }
+            if !is_fetching && !std::mem::replace(&mut held.is_skipped, true) {
+                self.batches.read_skipped_batch(&held.encrypted, max_position, &mut writes);
+            }
+            self.held_batches.insert(position, held);
         }
         for salvaged in Vec::from_iter(writes.extract_if(.., |salvaged| salvaged.positions.is_none())) {
             self.deferred_writes.get_or_insert((now + GAP_DELAY, Vec::new())).1.push(salvaged);
@@ -169,6 +203,19 @@ impl BatchSequence {
             append_contiguous_batch(log, later, writes);
         }
         write_count
+    }
+
+    /// Adds to `writes` those of `batch` that lack no content, as if it followed a gap. The batch stays missing.
+    fn read_skipped_batch(
+        &mut self,
+        batch: &EncryptedBatch,
+        max_position: Option<WritePosition>,
+        writes: &mut Vec<SalvagedWrite>,
+    ) {
+        self.batches_after_gap.insert(batch.batch.position, batch.clone());
+        self.read_batch_after_gap(batch.batch.position, max_position, writes);
+        self.batches_after_gap.remove(&batch.batch.position);
+        writes.retain(|salvaged| salvaged.admitted.write.find_missing_content().is_none());
     }
 
     /// Adds to `writes` those of the batch at `position`, and those of a later batch whose chunks it completes.

@@ -11,7 +11,7 @@ fn save_write(fixture: &mut Fixture, producer: ProducerId, change: Change) -> Ou
     let id = WriteId { producer, sequence: 1 };
     let write = Write { id, previous_producer_write: None, time_ms: 0, changes: vec![change] };
     let authorization = Authorization::default().upgrade_rules(FormatLevel::V0_4);
-    let admitted = [AdmittedWrite { write, device: "tablet".into(), authorization, context: None }];
+    let admitted = [AdmittedWrite { write, device: "tablet".into(), authorization, context: None, content: None }];
     let first_position = WritePosition(fixture.get_position().0 + 1);
     pallas_model::record::append_writes(&mut fixture.log, &admitted);
     fixture.store.apply(first_position, &admitted).unwrap()[0].outcome

@@ -19,7 +19,8 @@ use self::index::Index;
 pub(super) use self::replay::get_replayed_bytes;
 use super::block::Feed;
 use super::checkpoints::{Checkpoint, Checkpoints};
-use super::error::Result;
+use super::content::PlacedContent;
+use super::error::{Result, StoreError};
 use super::layer::{Layer, Order};
 use super::rows::{Rows, merge_distinct_rows, take_rows_while};
 use super::segment::Segment;
@@ -73,9 +74,24 @@ impl View {
                 self.tail.set_state(key, Some(Checkpoint { position, state }));
             }
         }
+        writes.iter().zip(&receipts).try_for_each(|(admitted, receipt)| self.record_content(admitted, receipt))?;
         self.erasures.add_entries(self.tail.list_entries_from(start).map(Arc::as_ref));
         self.update_indexes(start)?;
         Ok(receipts)
+    }
+
+    /// Remembers the stripe with the content of `admitted`, so that its seal takes that over.
+    fn record_content(
+        &mut self,
+        AdmittedWrite { write, content, .. }: &AdmittedWrite,
+        receipt: &Receipt,
+    ) -> Result<()> {
+        let Some(reference) = content else { return Ok(()) };
+        let index = write.find_content().and(write.find_chunk_index()).ok_or(StoreError::MissingContent(write.id))?;
+        let position = WritePosition(receipt.position.0 + 1 - write.position_count() + index as u64);
+        let placed = PlacedContent { stripe: reference.stripe.content, chunk_count: reference.chunk_count as usize };
+        self.tail.placed_content.insert_mut(position, placed);
+        Ok(())
     }
 
     /// Appends the entries of `source` that continue this view.
@@ -87,6 +103,9 @@ impl View {
         for entry in source.list_entries_from(start) {
             self.tail.push_entry(entry.clone());
             self.tail.set_state(entry.key.clone(), source.get_state(&entry.key).cloned());
+        }
+        for (&position, &placed) in source.placed_content.range(start..) {
+            self.tail.placed_content.insert_mut(position, placed);
         }
         self.erasures.add_entries(self.tail.list_entries_from(start).map(Arc::as_ref));
         self.update_indexes(start)
