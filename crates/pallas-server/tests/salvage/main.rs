@@ -21,7 +21,7 @@ use self::comparison::{Comparison, describe_log};
 use self::recovered_site::{RecoveredSite, Variant};
 
 /// Each of these has found a bug. They reach their cases only while the generator is unchanged.
-const EARLIER_FAILED_SEEDS: [u64; 45] = [
+const EARLIER_FAILED_SEEDS: [u64; 50] = [
     41,
     71,
     170,
@@ -67,6 +67,11 @@ const EARLIER_FAILED_SEEDS: [u64; 45] = [
     485403416835,
     485403417356,
     485403417413,
+    6100276540,
+    6100300447,
+    6100303300,
+    6100307321,
+    6100316696,
 ];
 
 fn select_seeds() -> Range<u64> {
@@ -83,14 +88,6 @@ fn random_branches_are_salvaged_in_any_order() {
 #[test]
 fn the_seeds_that_have_found_bugs_pass() {
     assert_eq!(list_failed_seeds(EARLIER_FAILED_SEEDS.into_iter()), [0; 0], "failed seeds");
-}
-
-#[test]
-#[should_panic(expected = "are not listed")]
-fn an_adoption_lists_every_value_that_the_branch_listed() {
-    let (seed, variant) =
-        (6_100_316_696, Variant { is_together: false, has_restored_tail: false, has_own_writes: false });
-    run_variant(seed, &generate_branch(seed), variant);
 }
 
 /// Returns the number of records that needed an adoption.

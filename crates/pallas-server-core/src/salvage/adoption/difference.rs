@@ -10,12 +10,13 @@ use pallas_wire::collection::{ATTACHMENT_COLLECTION, CHUNK_COLLECTION, is_reserv
 use pallas_wire::erasure::hash_key;
 use pallas_wire::write::{AdmittedWrite, Authorization, Change};
 
+use crate::annotation::create_generated_write;
 use crate::salvage::Replay;
 use crate::salvage::branch_log::{Availability, BranchEntry};
 use crate::salvage::erasures::find_record_key;
 use crate::salvage::history::{KeyEntry, Resolution, create_resolution_key, create_state_change, replay_entries};
 use crate::salvage::origins::{ChangeId, Rank};
-use crate::salvage::queries::{QueryResult, QueryRunner, find_receipt, read_history, read_version};
+use crate::salvage::queries::{QueryResult, QueryRunner, read_history, read_logged_entries, read_version};
 use crate::salvage::source::convert_entry;
 
 /// What readers get of a key.
@@ -176,13 +177,16 @@ impl Replay {
             // A later adoption may know more of `earlier_changes`, and must then list the other value.
             effect_count = earlier_changes.iter().filter(|change| change.entry.outcome.is_effective()).count();
         }
-        let admitted = self.generate_write(&(id, entry.outcome, effect_count), entry.time_ms, vec![change]);
+        // A purge erases every generated value of its record, also a listing whose original it keeps.
+        let mut write_id = self.generate_id(&(id, entry.outcome, effect_count));
+        while let Some(listing) = read_logged_entries(run_query, write_id)?.pop() {
+            if !listing.value.is_empty() || change.value.is_empty() {
+                return Ok(None);
+            }
+            write_id = self.generate_id(&write_id);
+        }
         let (device, authorization) = (entry.device.clone(), Authorization::create_rejection(Outcome::Conflict));
-        Ok(find_receipt(run_query, admitted.write.id)?.is_none().then_some(AdmittedWrite {
-            device,
-            authorization,
-            ..admitted
-        }))
+        Ok(Some(AdmittedWrite { device, authorization, ..create_generated_write(write_id, entry.time_ms, vec![change]) }))
     }
 }
 
