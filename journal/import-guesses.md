@@ -10,5 +10,7 @@ The decision is that a refusal which names its option costs less than a wrong re
 | A gap in a history that ends with over 1,000 deletions | A count of records: an export with removed rows would hide the gap. Digests of NDJSON records: would refuse every edited export | The header lists all deletions, in lines of 1,000. About 60 bytes for each, until the collection has a newer record |
 
 **Still undetectable:** a second table of only text, under a header of unknown words, below a table of only text.
-Its bytes are those of a valid single table. In a resaved export, a currency in letters (`12 KES`) or a translated boolean (`WAHR`)
-is read as text.
+Its bytes are those of a valid single table.
+
+A currency in letters (`12 KES`) and a translated boolean (`WAHR`) are refused by lists: the codes and symbols of ISO 4217, and the words of 14 languages.
+Taking any word beside a number for a unit would refuse `2.5 mg`.

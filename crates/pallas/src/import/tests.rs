@@ -614,13 +614,6 @@ fn a_second_table_of_only_text_is_refused() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn a_translated_boolean_in_a_resaved_export_is_refused() {
-    let result = read_changes("t.csv", "_collection;_id;is_open\r\nt;7;WAHR\r\n", "");
-    assert!(result.is_err(), "known issue: the boolean becomes text");
-}
-
-#[test]
 fn a_word_among_numbers_is_data_if_its_row_continues_the_table() {
     for file in [
         "id,titre\nP8,30\nP9,41\nP10,negative\nP11,70\n",
@@ -662,13 +655,15 @@ fn an_export_that_is_resaved_with_line_feeds_creates_no_respelled_date() {
 
 #[test]
 fn a_spelling_of_a_spreadsheet_is_text_only_if_the_export_wrote_it() {
-    let formatted_numbers = ["$1,234.50", "1.234,50 €", "12.5%", "1 234,50", "1,23,456.50"];
-    for cell in ["555 123 456", "5% glucose", "1, 2, 3", "$"] {
+    let formatted_numbers =
+        ["$1,234.50", "1.234,50 €", "12.5%", "1 234,50", "1,23,456.50", "12 KES", "USD 1,200.00", "12,50 zł"];
+    for cell in ["555 123 456", "5% glucose", "1, 2, 3", "$", "2.5 mg", "P10", "USD", "KES12", "Wahr"] {
         let file = format!("_collection,_id,a\nt,7,\"{cell}\"\n");
         assert_eq!(read_records("t.csv", &file, ""), [format!(r#"t/7 {{"a":"{cell}"}}"#)]);
     }
-    for cell in
-        ["1,234.50", "1.234,50", "(3.50)", "1/31/26", "31 Jan 2026", "True"].into_iter().chain(formatted_numbers)
+    for cell in ["1,234.50", "1.234,50", "(3.50)", "1/31/26", "31 Jan 2026", "True", "WAHR", "FAUX"]
+        .into_iter()
+        .chain(formatted_numbers)
     {
         for header in ["_collection,_id,a\n", "_collection,_id,a\r\n"] {
             let file = format!("{header}t,7,\"{cell}\"\n");

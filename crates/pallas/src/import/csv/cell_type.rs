@@ -1,10 +1,13 @@
 //! The ways in which spreadsheets spell numbers, dates and booleans.
 
 use std::borrow::Cow;
+use std::collections::HashSet;
+use std::sync::LazyLock;
 
 use clap::ValueEnum;
 use icu_properties::CodePointMapData;
 use icu_properties::props::GeneralCategory;
+use iso_currency::{Currency, IntoEnumIterator};
 use jiff::civil::Date;
 use unicode_normalization::UnicodeNormalization;
 
@@ -17,6 +20,17 @@ const MAX_INTEGER_DIGITS: usize = 15;
 const GROUP_SEPARATORS: [char; 4] = ['\u{a0}', '\u{202f}', '\'', '’'];
 
 const FULL_WIDTH_MARKS: [char; 4] = ['，', '－', '．', '／'];
+
+/// The codes and symbols of currencies. One letter is more likely part of a code, such as `P10`.
+static CURRENCY_NAMES: LazyLock<HashSet<String>> = LazyLock::new(|| {
+    let symbols = Currency::iter().map(|currency| currency.symbol().symbol.trim_end_matches('.').to_owned());
+    let codes = Currency::iter().map(|currency| currency.code().to_owned());
+    symbols.filter(|symbol| symbol.chars().count() > 1).chain(codes).collect()
+});
+
+/// How spreadsheets in other languages than English save `true` and `false`.
+const TRANSLATED_BOOLEANS: &str = "WAHR FALSCH VRAI FAUX VERDADERO FALSO VERDADEIRO VERO WAAR ONWAAR SANT FALSKT SAND \
+    FALSK SANN USANN TOSI EPÄTOSI PRAWDA FAŁSZ PRAVDA NEPRAVDA IGAZ HAMIS DOĞRU YANLIŞ ИСТИНА ЛОЖЬ";
 
 const UNAMBIGUOUS_DATE_FORMATS: [&str; 5] = ["%Y-%m-%d", "%d-%b-%Y", "%d-%B-%Y", "%b-%d-%Y", "%B-%d-%Y"];
 
@@ -130,16 +144,25 @@ pub fn is_formatted_number(cell: &str) -> bool {
     let is_unit = |character: char| {
         character == '%' || CodePointMapData::<GeneralCategory>::new().get(character) == GeneralCategory::CurrencySymbol
     };
-    let text = cell.replace(is_unit, "");
+    let is_mark =
+        |character: char| character.is_numeric() || character.is_whitespace() || ".,'’()-".contains(character);
+    let currency = Some(cell.trim_matches(is_mark)).filter(|&word| CURRENCY_NAMES.contains(word));
+    let text = currency.map_or_else(|| cell.replace(is_unit, ""), |word| cell.replacen(word, "", 1));
     let text = text.trim();
     let is_number = |text: &str| {
         [DecimalSeparator::Point, DecimalSeparator::Comma].iter().any(|&mark| convert_number(text, mark).is_some())
     };
     // Without a fraction or a unit, digits with spaces are more likely a phone number.
-    let may_be_amount = cell.contains(is_unit) || text.contains(' ') && text.contains(['.', ',']);
+    let may_be_amount = cell.contains(is_unit)
+        || currency.is_some() && cell.contains([' ', '\u{a0}', '.', ','])
+        || text.contains(' ') && text.contains(['.', ',']);
     let group_lengths = Vec::from_iter(text.split('.').take(1).flat_map(|integer| integer.split(',')).map(str::len));
     let has_indian_groups = matches!(group_lengths[..], [1..=3, .., 2, 3]);
     may_be_amount && is_number(&text.replace(' ', "'")) || has_indian_groups && is_number(&text.replace(',', ""))
+}
+
+pub fn is_translated_boolean(cell: &str) -> bool {
+    cell.starts_with(char::is_uppercase) && TRANSLATED_BOOLEANS.split(' ').any(|word| word == cell)
 }
 
 /// Recognizes `1.23457E+17`, but not a code such as `12E3`.

@@ -12,6 +12,7 @@ use serde_json::value::RawValue;
 
 use super::cell_type::{
     CellType, DateOrder, DecimalSeparator, has_local_date, is_formatted_number, is_scientific_notation,
+    is_translated_boolean,
 };
 use super::is_text_column;
 use crate::export::table::{KEY_COLUMNS, create_pattern, starts_with_date};
@@ -99,6 +100,7 @@ pub fn has_spreadsheet_spelling(cell: &str) -> bool {
     let mut values = types.into_iter().filter_map(|cell_type| cell_type.convert_cell(cell));
     is_scientific_notation(cell)
         || is_formatted_number(cell)
+        || is_translated_boolean(cell)
         || has_local_date(cell)
         || values.any(|json| json.trim_matches('"') != cell.trim())
 }
@@ -145,7 +147,10 @@ fn is_respelled(old_json: &str, new_json: &str) -> bool {
             let number_types = [DecimalSeparator::Point, DecimalSeparator::Comma].map(CellType::Number);
             !was_text && (number_types.into_iter().any(has_type) || is_formatted_number(new))
         }
-        _ => !was_text && CellType::Boolean.convert_cell(new).is_some_and(|json| json != new),
+        _ => {
+            !was_text
+                && (is_translated_boolean(new) || CellType::Boolean.convert_cell(new).is_some_and(|json| json != new))
+        }
     }
 }
 
