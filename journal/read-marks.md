@@ -23,17 +23,19 @@ format level 5 the envelope says that 1 stands for an unknown version.
 
 ## Power loss
 
-A read takes no fsync, so a power loss can undo the first mark of a record. The store then equals one whose app never read
-it. That is a known issue, because each option has a cost:
+Marks are stored after the answer, so that a cancelled read does not count, and without an fsync. A power loss could therefore undo the first
+mark of a record, and the store then equalled one whose app had never read it.
 
 | Option | Cost |
 |---|---|
-| Sync each first mark, or its key in the filter | An fsync in each read of a new record |
-| A durable flag "marks may be unsynced", which fills the filter at the next start | A killed process leaves the flag set too, so most phones would have a full filter for ever. In the fixture, a full filter kept a creation under a new id `applied`, but listed one under a reused id and the second of two equal ones |
+| Sync each first mark, and wait for that | A read that is cancelled during the fsync counts as seen, and hides an overwrite |
+| Put the key into the filter before the answer | A phone that lists 50,000 records fills its filter for ever |
+| A durable flag "marks may be unsynced", which fills the filter at the next start | A killed process leaves the flag set too, so most phones would have a full filter for ever |
 | Clear that flag soon after a read | Two fsyncs for each isolated read |
+| **One row with the keys whose first marks are not stored yet** | Chosen. One fsync for an answer that shows a record for the first time; it also covers the earlier marks |
 
-Not tried: a boot id in the flag would tell a killed process from a reboot. The flag must be durable before the answer, whereas
-the runtime queues the marks and does not wait for them.
+A start moves only those keys of the row into the filter that still lack a mark, so a killed process adds none. This was first left
+open for the cost of that fsync, which is small beside a round trip on Wi-Fi. An app that reads many subscribed records one by one, each for the first time, pays it for each.
 
 ## Hidden members
 

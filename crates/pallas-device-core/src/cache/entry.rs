@@ -103,6 +103,8 @@ pub struct ShownVersion {
     /// The answer has values of a saved version, and shows none.
     pub(super) omits_version: bool,
     deleted_position: WritePosition,
+    /// The device has no other trace that the app has seen a version of the record.
+    pub(super) is_first: bool,
 }
 
 /// What the overlay has done to an entry.
@@ -266,9 +268,11 @@ impl CacheEntry {
     pub fn find_shown_version(&self, marks: &ReadMarks) -> Option<ShownVersion> {
         // A read that finds no record supersedes the lost marks, whether or not the device knows of a deletion.
         let is_deleted = self.is_deleted || (marks.may_be_incomplete && self.state == CachedState::Missing);
+        let version = self.get_shown_version().unwrap_or_default();
         let shown = ShownVersion {
             key: self.key.clone(),
-            version: self.get_shown_version().unwrap_or_default(),
+            version,
+            is_first: version.0 > 0 && marks.version.0 == 0 && !marks.lacks_version(),
             is_overlaid: (self.overlay.has_pending_writes || self.edit_position.is_some())
                 && self.state.value().is_some(),
             omits_version: self.overlay.hides_unread_member && self.state.version() == Some(LOWEST_VERSION),

@@ -6,6 +6,7 @@
 
 mod entry;
 mod evictions;
+mod first_reads;
 mod format;
 mod lost_marks;
 mod overflow;
@@ -29,6 +30,7 @@ pub(super) use self::entry::{
     CacheEntry, CachedState, LOWEST_VERSION, RecordWrite, ShownVersion, Snapshot, split_write,
 };
 use self::evictions::Evictions;
+pub(super) use self::first_reads::FirstReads;
 use self::lost_marks::LostMarks;
 use self::pack_set::PackSet;
 use self::packing::LooseRows;

@@ -49,7 +49,7 @@ use self::progress::UploadProgress;
 use self::reads::Reads;
 use self::release::WriteRelease;
 use self::subscription_reads::SubscriptionRead;
-use super::cache::Cache;
+use super::cache::{Cache, FirstReads};
 use super::idempotency::IdempotencyKeys;
 use super::outbox::Outbox;
 use super::session::Session;
@@ -67,6 +67,7 @@ pub struct Client {
     outbox: Outbox,
     release: Option<WriteRelease>,
     missing_writes: MissingWrites,
+    first_reads: FirstReads,
     position_bounds: PositionBounds,
     cache: Cache,
     overlay: Overlay,
@@ -107,6 +108,7 @@ impl Client {
             identity,
             server_release: Release::CURRENT,
             legacy_server: None,
+            first_reads: FirstReads::load(storage, &mut cache)?,
             cache,
             position_bounds: PositionBounds::load(storage, outbox.is_new)?,
             idempotency_keys: IdempotencyKeys::load(storage)?,
@@ -327,6 +329,11 @@ impl Client {
         if self.events.iter().any(|event| matches!(event, Event::ReadFinished { result: Ok(_), .. })) {
             storage.sync_superseding_changes();
         }
+        let answers = self.events.iter().filter_map(|event| match event {
+            Event::ReadFinished { result: Ok(output), .. } => Some(&output.shown_versions),
+            _ => None,
+        });
+        self.first_reads.record_answers(storage, &mut self.cache, answers)?;
         let saved_position = self.get_saved_position();
         let is_watching = self.watched_position > saved_position || self.cache.has_current_subscription(saved_position);
         let Some(session) = &mut self.session else { return Ok(Vec::new()) };

@@ -292,6 +292,7 @@ impl Fixture {
         let read_id = self.start_read(query, Consistency::Available);
         self.exchange_messages();
         let output = self.find_result(read_id).unwrap()?;
+        self.client.events.retain(|event| !matches!(event, Event::ReadFinished { read_id: id, .. } if *id == read_id));
         self.client.record_read(&mut self.storage, &output.shown_versions)?;
         Ok(output)
     }

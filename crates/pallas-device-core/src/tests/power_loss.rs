@@ -14,11 +14,12 @@ fn read_record(fixture: &mut Fixture) -> (Value, bool) {
 }
 
 #[test]
-fn only_an_answer_that_supersedes_a_stored_value_takes_an_fsync() {
+fn only_a_first_read_and_an_answer_that_supersedes_a_stored_value_take_an_fsync() {
     let mut fixture = Fixture::create_online();
     fixture.server.save_change(create_change("a", Put, json!({"ward": 1})));
     fixture.exchange_messages();
     fixture.storage.finish_transaction();
+    assert_eq!(read_record(&mut fixture), (json!({"ward": 1}), true));
     assert_eq!(read_record(&mut fixture), (json!({"ward": 1}), false));
 
     for (operation, value) in [(Patch, json!({"ward": 3})), (Delete, Value::Null), (Put, json!({}))] {

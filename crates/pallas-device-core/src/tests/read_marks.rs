@@ -10,8 +10,8 @@ use serde_json::{Value, json};
 
 use super::fixture::{Fixture, create_change, create_key};
 use super::subscriptions::subscribe_to_prefix;
-use crate::ReadValue;
 use crate::storage::Table;
+use crate::{Consistency, ReadValue};
 
 /// Returns a device whose site has the record "a" at `version`.
 fn create_site(version: u64) -> Fixture {
@@ -149,20 +149,17 @@ fn a_patch_under_a_former_scalar_conflicts_only_if_it_replaces_a_member() {
     }
 }
 
-/// Known issue: the store has no trace of a read that a power loss has undone.
 #[test]
-#[should_panic(expected = "the put has undone the deletion without a conflict")]
 fn a_put_conflicts_with_a_deletion_after_a_power_loss_has_undone_its_first_mark() {
     let mut fixture = create_site(2);
     fixture.exchange_messages();
     fixture.storage.finish_transaction();
-    let mut durable_storage = fixture.storage.clone();
-    assert_eq!(fixture.read_record("a"), Ok(json!({"allergy": "penicillin"})));
-    if fixture.storage.finish_transaction() {
-        durable_storage = fixture.storage.clone();
-    }
+    let read_id = fixture.start_read(Query::Get { key: create_key("a") }, Consistency::Available);
+    fixture.exchange_messages();
+    assert!(!fixture.find_result(read_id).unwrap().unwrap().shown_versions.is_empty());
+    assert!(fixture.storage.finish_transaction(), "the answer has not waited for an fsync");
 
-    fixture.storage = durable_storage;
+    // The marks follow the answer, so the power loss undoes them.
     fixture.restart();
     fixture.server.save_change(create_change("a", Delete, Value::Null));
 
