@@ -57,7 +57,7 @@ A review found the comparison of conflicts weaker than 0.4.0's. It requires equa
 this log has not written. After an adoption it now requires every value that the branch listed, except for edited records. That showed that
 an adoption missed overwritten values. The site may list more than the branch, which is not checked. After these fixes, 2,000 seeds passed with all eight
 variants. Another 50,000 from 6100270000, with two variants each, then had five failures, all with shuffled sources: after the
-adoption the values are right, but one value that the branch listed is not listed. Their offsets are 6540, 30447, 33300, 37321 and 46696. The cause is not known.
+adoption the values are right, but one value that the branch listed is not listed. Their offsets are 6540, 30447, 33300, 37321 and 46696. A purge had erased the listing of an earlier adoption and kept its original, and the next adoption took that write id for done. It now derives another.
 
 The planner has 3,220 lines without tests, down from 3,771, where the review had estimated 700. The merge, the retries and the imports are gone, but
 an adoption needs the branch's log, and reusable ids need the purge.
@@ -72,7 +72,7 @@ an adoption needs the branch's log, and reusable ids need the purge.
 - That an erased record's chunks are recognised by their key. Only the progress record of the same write names the record, and a second pass
   logged the bytes again.
 
-## A false alarm, and an open loss
+## A false alarm, and a loss
 
 At 7c03d20f, the simulator's seed 91014690 reported that an erased write followed each erasure of its record. It did not. The patch was issued at 37 s, after an
 erasure at 28 s, and is in the shared prefix. The operator ordered a second erasure at 155 s, which the old branch appended without a quorum and never served.
@@ -80,14 +80,16 @@ Its purge erased the patch at 214.9 s, and its marker followed at 215.3 s. The c
 It now also accepts the purge of an entry that was issued before the order of an unserved erasure, if the log has the origin of that marker. It already accepted
 those entries once the marker was served. With that change alone, the seed has the same trace at that commit, and passes.
 
-A different loss is real, and open. An envelope names one marker, and the first notice of the new branch replaces it. The log learns what a device knew of
-the old branch only from its pending writes. So a device that rejoins with an empty outbox counts as uninformed, and a salvaged marker covers the record that it
-creates again. The expected failure shows that the envelope omits the marker. `a_salvaged_erasure_covers_the_writes_that_knew_of_no_erasure` shows the erasure of such a write.
+A different loss was real. An envelope named one marker, and the first notice of the new branch replaced it. The log learned what a device knew of
+the old branch only from its pending writes. So a device that rejoined with an empty outbox counted as uninformed, and a salvaged marker covered the record that it
+created again.
 
-| Option, none built | Obstacle |
+| Option | Obstacle |
 |---|---|
 | Keep the old marker in the envelope until the new branch has its own | Any later marker, also of another record, loses the knowledge again |
 | Report the old branch's marker at the rejoin, and log it for the store | It needs a new message and a stored row. The device also reads the rolled-back record again, so a `put` of that value would count as informed and outlast the erasure |
+| Decide that by the outcome, since a blind `put` is `overwrote` | It is `applied` if the same device had written the erased record |
+| **A `put` of a record that the app has not read names the markers of earlier branches** | Chosen. The server lists such writes only while it lacks the newest of those markers. If that one never returns, each offer with a creation costs a further entry. If it returns before an earlier one, creations between the two are not listed |
 
 ## What remains inexact
 

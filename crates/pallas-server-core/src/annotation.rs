@@ -16,15 +16,29 @@ const GENERATED_PREFIX: [u8; 3] = [0xc0, 0x77, 0x3e];
 /// Starts the ids of the records of [`ORIGIN_COLLECTION`] that hold an [`InformedList`].
 pub(crate) const INFORMED_ID_PREFIX: &str = "informed/";
 
-#[derive(Default, Serialize, Deserialize)]
-pub(crate) struct InformedList {
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InformedList {
+    /// Writes from another branch. The later writes of their stores know of the same markers.
     pub items: Vec<InformedWrites>,
+    /// Creations in this branch. They prove nothing about later writes, which may repeat a value that a rollback restored.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub creations: Vec<InformedWrites>,
 }
 
-/// Returns the write that logs which markers the authors of `ranges` knew of (rule E7), or `None` if `ranges` is empty.
-pub fn create_annotation_write(ranges: &[InformedWrites]) -> Option<AdmittedWrite> {
-    ranges.first()?;
-    let value = serde_json::to_vec(&InformedList { items: ranges.into() }).expect("a range has only integers");
+impl InformedList {
+    pub fn from_items(items: Vec<InformedWrites>) -> Self {
+        Self { items, creations: Vec::new() }
+    }
+
+    pub fn iter_ranges(&self) -> impl Iterator<Item = &InformedWrites> {
+        self.items.iter().chain(&self.creations)
+    }
+}
+
+/// Returns the write that logs which markers the authors in `list` knew of (rule E7), or `None` if `list` is empty.
+pub fn create_annotation_write(list: &InformedList) -> Option<AdmittedWrite> {
+    list.iter_ranges().next()?;
+    let value = serde_json::to_vec(list).expect("a range has only integers");
     let id = generate_write_id(0, &value);
     let key = RecordKey { collection: ORIGIN_COLLECTION.into(), id: format!("{INFORMED_ID_PREFIX}{}", id.producer) };
     Some(create_generated_write(id, 0, vec![Change::new(key, Operation::Put, value)]))

@@ -47,6 +47,8 @@ pub struct WriteContext {
     pub branch: BranchId,
     /// The newest erasure marker that had been announced (rule E4). `None` if the device has no record of that.
     pub known_marker: Option<BranchPosition>,
+    /// If the write puts a record that the app has not read: the newest announced marker of each earlier branch (rule E7).
+    pub earlier_markers: Vec<BranchPosition>,
     /// The versions that the app has read of the attachments of the records that the write deletes.
     pub seen_attachments: BTreeSet<WritePosition>,
     /// Whether a `read_version` of 1 stands for a version that the device has lost.
@@ -59,7 +61,7 @@ impl WriteContext {
         Self { branch: marker.branch, known_marker: Some(marker), ..Self::default() }
     }
 
-    /// Returns the branches whose positions this context names.
+    /// Returns the branches of the versions and of the known marker.
     pub fn list_branches(&self) -> impl Iterator<Item = BranchId> {
         let marker = self.known_marker.filter(|marker| marker.position.0 > 0);
         std::iter::once(self.branch).chain(marker.map(|marker| marker.branch))

@@ -1,9 +1,10 @@
 //! A write's way into the outbox, and its state there.
 
 use itertools::Either;
-use pallas_codec::entry::{RecordKey, WriteId, WritePosition};
+use pallas_codec::entry::{Operation, RecordKey, WriteId, WritePosition};
 use pallas_model::record::validate_change;
 use pallas_wire::attachment::is_progress_key;
+use pallas_wire::collection::is_reserved_collection;
 use pallas_wire::envelope::WriteContext;
 use pallas_wire::query::{MAX_PAGE_BYTES, MAX_PAGE_ITEMS, Page};
 use pallas_wire::write::{Change, MAX_BATCH_CHANGES, MAX_WRITE_BYTES, Receipt, Write};
@@ -42,7 +43,10 @@ impl Client {
         }
         let has_unknown_read_versions = self.fill_read_versions(storage, &mut changes)?;
         let seen_attachments = self.list_seen_attachments(storage, &changes)?;
-        let context = WriteContext { seen_attachments, has_unknown_read_versions, ..self.outbox.create_context() };
+        let mut context = WriteContext { seen_attachments, has_unknown_read_versions, ..self.outbox.create_context() };
+        if changes.iter().any(|change| is_creation(change, has_unknown_read_versions)) {
+            context.earlier_markers = self.outbox.get_earlier_markers().into();
+        }
         let write = self.outbox.create_write(time_ms, changes);
         self.check_large_write(&write)?;
         self.trim_history(storage)?;
@@ -258,4 +262,12 @@ fn validate_changes(changes: &[Change]) -> Result<(), ClientError> {
         })?;
     }
     Ok(())
+}
+
+/// Returns whether `change` puts a record of which the app has read no version, so that it repeats none of its values.
+fn is_creation(change: &Change, has_unknown_read_versions: bool) -> bool {
+    let version = change.if_version.max(change.read_version).unwrap_or_default();
+    change.operation == Operation::Put
+        && !is_reserved_collection(&change.key.collection)
+        && (version.0 == 0 || has_unknown_read_versions && version == LOWEST_VERSION)
 }

@@ -12,11 +12,13 @@ use crate::storage::{Storage, StorageError, Table};
 const ROW_KEY: &[u8] = b"write context";
 const EPOCH_ROW_KEY: &[u8] = b"branch epoch";
 
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct ContextRow {
     pub outbox_id: OutboxId,
     /// The newest marker that a server has announced.
     pub known_marker: BranchPosition,
+    /// The last `known_marker` of each earlier branch that had one.
+    pub earlier_markers: Vec<BranchPosition>,
     pub first_session: FirstSession,
 }
 
@@ -37,8 +39,9 @@ impl Outbox {
     /// Uses and stores `initial` if the row is missing or damaged.
     pub(super) fn load_context(&mut self, storage: &mut dyn Storage, initial: ContextRow) -> Result<(), StorageError> {
         let stored = load_row(storage, Table::ClientState, ROW_KEY)?;
+        let is_missing = stored.is_none();
         self.context = stored.unwrap_or(initial);
-        if stored.is_none() {
+        if is_missing {
             try_store_row(storage, Table::ClientState, ROW_KEY, &self.context)?;
         }
         Ok(())
@@ -87,11 +90,18 @@ impl Outbox {
         WriteContext { branch: self.get_branch(), ..WriteContext::new(self.context.known_marker) }
     }
 
+    pub fn get_earlier_markers(&self) -> &[BranchPosition] {
+        &self.context.earlier_markers
+    }
+
     /// Records that the writes from now on are made with knowledge of the markers up to `marker` (rule E4).
     pub fn record_marker(&mut self, storage: &mut dyn Storage, marker: BranchPosition) -> Result<(), StorageError> {
         let known = self.context.known_marker;
         if known.branch == marker.branch && known.position >= marker.position {
             return Ok(());
+        }
+        if known.branch != marker.branch && known.position.0 > 0 {
+            self.context.earlier_markers.push(known);
         }
         self.context.known_marker = marker;
         store_row(storage, Table::ClientState, ROW_KEY, &self.context)

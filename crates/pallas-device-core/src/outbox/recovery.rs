@@ -64,7 +64,10 @@ impl Outbox {
         let known_marker = self.legacy.find_newest_marker().unwrap_or(applied_marker);
         let is_unused = self.is_new && self.head.end_index == 0;
         let first_session = if is_unused { FirstSession::Awaited } else { FirstSession::Unknown };
-        self.load_context(storage, ContextRow { outbox_id: OutboxId(rng.random()), known_marker, first_session })?;
+        self.load_context(
+            storage,
+            ContextRow { earlier_markers: Vec::new(), outbox_id: OutboxId(rng.random()), known_marker, first_session },
+        )?;
         self.delete_unused_legacy_rows(storage)
     }
 

@@ -8,6 +8,7 @@ use pallas_codec::entry::{Outcome, RecordKey, WritePosition};
 use pallas_wire::client_message::{ClientReply, ClientRequest, ReadRefusal, SiteSpace};
 use pallas_wire::collection::RESOLVED_CONFLICT_COLLECTION;
 use pallas_wire::compatibility::Release;
+use pallas_wire::erasure::BranchPosition;
 use pallas_wire::ids::Epoch;
 use pallas_wire::query::Query;
 use pallas_wire::write::{Change, Write};
@@ -165,7 +166,6 @@ fn an_envelope_keeps_its_branch_and_its_marker() {
 
 /// A salvaged marker covers each write of the new branch for which the log lists no knowledge of it (rule E7).
 #[test]
-#[should_panic(expected = "the creation does not name the marker of branch 0")]
 fn a_creation_after_a_rejoin_with_an_empty_outbox_names_the_known_erasure() {
     let mut fixture = Fixture::create_online();
     fixture.notice.erased_position = WritePosition(5);
@@ -176,12 +176,22 @@ fn a_creation_after_a_rejoin_with_an_empty_outbox_names_the_known_erasure() {
     fixture.server.branch = 1;
     fixture.send_notice();
     fixture.exchange_messages();
+    fixture.restart();
+    fixture.client.replace_session(&mut fixture.storage, Some(Epoch { generation: 1, number: 1 })).unwrap();
+    fixture.send_notice();
+    for id in ["other", "read"] {
+        fixture.server.save_change(create_change(id, Put, json!({"note": "old"})));
+    }
+    fixture.read_record("read").unwrap();
     fixture.submit_write("erased", Put, json!({"note": "new"}));
+    // These may repeat or extend a value that the rollback has brought back.
+    fixture.submit_write("read", Put, json!({"note": "old", "ward": 2}));
+    fixture.submit_write("other", Patch, json!({"ward": 2}));
 
     let envelopes = fixture.take_requests().iter().filter_map(ClientRequest::list_envelopes).concat();
-    let branches = Vec::from_iter(envelopes[0].context.list_branches());
-    assert_ne!(branches[0], 0, "the device has not joined the new branch");
-    assert!(branches.contains(&0), "the creation does not name the marker of branch 0");
+    assert_ne!(envelopes[0].context.branch, 0, "the device has not joined the new branch");
+    let markers = Vec::from_iter(envelopes.into_iter().map(|envelope| envelope.context.earlier_markers));
+    assert_eq!(markers, [vec![BranchPosition { branch: 0, position: WritePosition(5) }], vec![], vec![]]);
 }
 
 #[test]

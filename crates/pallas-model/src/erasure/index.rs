@@ -6,7 +6,7 @@ use std::sync::Arc;
 use pallas_codec::entry::{LogEntry, Operation, RecordKey, WriteId, WritePosition};
 use pallas_wire::attachment::get_descriptor_prefix;
 use pallas_wire::erasure::{BranchPosition, ErasureMarker, hash_key};
-use pallas_wire::ids::is_same_branch;
+use pallas_wire::ids::{BranchId, is_same_branch};
 
 /// The write that logged a marker.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -48,6 +48,8 @@ pub struct ErasureIndex {
     erased_entries: Arc<BTreeMap<WritePosition, WritePosition>>,
     /// The [`ErasureMarker::owner_digests`] of all markers.
     owner_digests: Arc<BTreeMap<u64, u64>>,
+    /// The branches of the [`ErasureMarker::origins`] of all markers, by the position there.
+    origin_branches: Arc<BTreeMap<WritePosition, Vec<BranchId>>>,
 }
 
 impl ErasureIndex {
@@ -61,10 +63,24 @@ impl ErasureIndex {
         positions.chain(self.erased_entries.values().copied()).max().unwrap_or_default()
     }
 
+    /// Returns whether the marker at `origin` of another branch is in this log.
+    pub fn contains_origin(&self, origin: BranchPosition) -> bool {
+        self.origin_branches
+            .get(&origin.position)
+            .into_iter()
+            .flatten()
+            .any(|&branch| is_same_branch(branch, origin.branch))
+    }
+
     /// Makes `marker` the newest of each of its keys.
     pub fn insert_marker(&mut self, marker: &ErasureMarker, position: WritePosition, write_id: WriteId, time_ms: i64) {
         for &erased_position in &marker.erased_positions {
             Arc::make_mut(&mut self.erased_entries).insert(erased_position, position);
+        }
+        for &origin in &marker.origins {
+            if !self.contains_origin(origin) {
+                Arc::make_mut(&mut self.origin_branches).entry(origin.position).or_default().push(origin.branch);
+            }
         }
         let origins = marker.origins.clone();
         let erasure = Arc::new(Erasure { position, write_id, time_ms, origins, equivalents: Vec::new() });

@@ -6,7 +6,7 @@ use pallas_codec::entry::{LogEntry, Operation, RecordKey, WriteId, WritePosition
 use pallas_model::erasure::WriteFilter;
 use pallas_wire::attachment::{Attachment, get_descriptor_prefix, get_progress_id};
 use pallas_wire::collection::{CHUNK_COLLECTION, ERASURE_COLLECTION, ORIGIN_COLLECTION, is_reserved_collection};
-use pallas_wire::erasure::{BranchPosition, ErasureMarker, ErasureReason, InformedWrites, hash_key};
+use pallas_wire::erasure::{BranchPosition, ErasureMarker, ErasureReason, hash_key};
 use pallas_wire::ids::{BranchId, is_same_branch};
 use pallas_wire::write::{AdmittedWrite, Change};
 
@@ -46,7 +46,7 @@ pub(super) struct LoggedErasures {
     /// The [`ErasureMarker::erased_origins`] of all markers.
     erased_origins: BTreeSet<(BranchId, WritePosition)>,
     marker_cursor: WritePosition,
-    pub informed_writes: Vec<InformedWrites>,
+    pub informed_writes: InformedList,
     informed_cursor: WritePosition,
 }
 
@@ -84,7 +84,9 @@ impl LoggedErasures {
             });
         }
         for entry in read_changes(run_query, ORIGIN_COLLECTION, INFORMED_ID_PREFIX, self.informed_cursor)? {
-            self.informed_writes.extend(serde_json::from_slice::<InformedList>(&entry.value).unwrap_or_default().items);
+            let InformedList { items, creations } = serde_json::from_slice(&entry.value).unwrap_or_default();
+            self.informed_writes.items.extend(items);
+            self.informed_writes.creations.extend(creations);
             self.informed_cursor = entry.position;
         }
         Ok(())
@@ -123,9 +125,9 @@ impl LoggedErasures {
         record_digest.or_else(find_prefix_owner).unwrap_or_else(|| hash_key(&change.key))
     }
 
-    /// Returns which marker the author of `write_id` knew of, if the log says so.
-    pub fn find_known_marker(&self, write_id: WriteId) -> Option<BranchPosition> {
-        self.informed_writes.iter().find(|range| range.contains(write_id)).map(|range| range.marker)
+    /// Returns which markers the author of `write_id` knew of, as far as the log says so.
+    pub fn iter_known_markers(&self, write_id: WriteId) -> impl Iterator<Item = BranchPosition> {
+        self.informed_writes.iter_ranges().filter(move |range| range.contains(write_id)).map(|range| range.marker)
     }
 }
 

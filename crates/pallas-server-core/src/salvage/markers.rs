@@ -132,7 +132,7 @@ impl Replay {
         let ranges = self
             .erasures
             .informed_writes
-            .iter()
+            .iter_ranges()
             .filter(|range| self.knows_erasure(range.marker, erasure) == Some(true));
         let changes = self
             .origins

@@ -88,12 +88,12 @@ impl Replay {
         erasure: BranchErasure<'_>,
     ) -> QueryResult<Option<bool>> {
         let write_id = logged.id.write_id;
-        let stated = self.erasures.find_known_marker(write_id).and_then(|known| self.knows_erasure(known, erasure));
+        let stated = self.erasures.iter_known_markers(write_id).find_map(|known| self.knows_erasure(known, erasure));
         if stated.is_some() || logged.source != Source::Foreign {
             return Ok(stated);
         }
         // A store still knows of the marker when it has joined this branch.
-        for range in &self.erasures.informed_writes {
+        for range in &self.erasures.informed_writes.items {
             if range.first.producer.get_store_tag() == write_id.producer.get_store_tag()
                 && self.knows_erasure(range.marker, erasure) == Some(true)
                 && find_receipt(run_query, range.first)?.is_some_and(|first| first.position < logged.entry.position)

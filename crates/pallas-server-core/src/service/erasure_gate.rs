@@ -104,6 +104,10 @@ impl ErasureGate {
         })
     }
 
+    pub fn has_salvaged_marker(&self, origin: BranchPosition) -> bool {
+        self.filter.index.contains_origin(origin)
+    }
+
     /// Returns whether [`Self::filter_write`] may alter `write`. A bundle is encoded before that, so it cannot carry it.
     pub fn may_alter_write(&self, write: &Write) -> bool {
         write.changes.iter().any(|change| is_progress_key(&change.key) || self.filter.may_filter_change(change))

@@ -3,6 +3,8 @@
 //! The list of those writes enters the log before them, so each plan that sees one also sees the
 //! list. A marker whose plan may have missed one is not admitted, and is planned again.
 
+use std::collections::BTreeMap;
+
 use pallas_codec::entry::WriteId;
 use pallas_wire::collection::is_reserved_collection;
 use pallas_wire::erasure::{BranchPosition, InformedWrites, is_marker_write};
@@ -10,11 +12,12 @@ use pallas_wire::ids::ConnectionId;
 use pallas_wire::write::{AdmittedWrite, Write};
 
 use super::producer_table::ProducerTable;
-use crate::annotation::create_annotation_write;
+use crate::annotation::{InformedList, create_annotation_write};
 
 #[derive(Debug, Default)]
 pub struct InformedOutboxes {
-    ranges: Vec<InformedWrites>,
+    /// The listed ranges that name a marker, by their first write.
+    ranges: BTreeMap<WriteId, InformedWrites>,
     /// The shared positions that are sent once the list with that id is admitted.
     pending_replies: Vec<(ConnectionId, BranchPosition, Option<WriteId>)>,
     /// The admitted writes of `ranges` that the current plan may have missed.
@@ -31,17 +34,18 @@ impl InformedOutboxes {
         shared: BranchPosition,
         ranges: Vec<InformedWrites>,
     ) -> Option<AdmittedWrite> {
-        let list = self.record_ranges(ranges);
+        let list = self.record_list(&InformedList::from_items(ranges));
         self.pending_replies.push((connection, shared, list.as_ref().map(|list| list.write.id)));
         list
     }
 
-    /// Returns the list that must be admitted before the writes of `ranges`.
-    pub fn record_ranges(&mut self, mut ranges: Vec<InformedWrites>) -> Option<AdmittedWrite> {
-        let list = create_annotation_write(&ranges);
-        ranges.retain(|range| range.marker.position.0 > 0 && !self.ranges.contains(range));
-        self.ranges.extend(ranges);
-        list
+    /// Returns the write that must be admitted before those that `list` names.
+    pub fn record_list(&mut self, list: &InformedList) -> Option<AdmittedWrite> {
+        for range in list.iter_ranges().filter(|range| range.marker.position.0 > 0) {
+            let known = self.ranges.entry(range.first).or_insert(*range);
+            known.last_sequence = known.last_sequence.max(range.last_sequence);
+        }
+        create_annotation_write(list)
     }
 
     pub fn take_due_replies(&mut self, producers: &ProducerTable) -> Vec<(ConnectionId, BranchPosition)> {
@@ -54,7 +58,8 @@ impl InformedOutboxes {
     }
 
     pub fn contains_write(&self, write_id: WriteId) -> bool {
-        self.ranges.iter().any(|range| range.contains(write_id))
+        let ranges = self.ranges.range(WriteId { sequence: 0, ..write_id }..=write_id);
+        ranges.rev().any(|(_, range)| range.contains(write_id))
     }
 
     pub fn record_write(&mut self, write_id: WriteId) {

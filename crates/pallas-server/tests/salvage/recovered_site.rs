@@ -5,7 +5,7 @@ use std::collections::{BTreeSet, VecDeque};
 
 use pallas_codec::entry::{Operation, ProducerId, WriteId, WritePosition};
 use pallas_model::erasure::WriteFilter;
-use pallas_server_core::annotation::create_annotation_write;
+use pallas_server_core::annotation::{InformedList, create_annotation_write};
 use pallas_server_core::salvage::{AdoptionOptions, AdoptionReport, QueryFailure, Replay, SalvagedWrite};
 use pallas_wire::collection::ERASURE_COLLECTION;
 use pallas_wire::compatibility::FormatLevel;
@@ -252,7 +252,8 @@ impl<'a> RecoveredSite<'a> {
         let mut filter = WriteFilter::new(self.log.store.get_erasures());
         filter.filter_write(&mut admitted, |_, erasure| erasure.is_known(marker, shared, time_ms));
         if !self.log.has_write(&admitted) {
-            let list = create_annotation_write(&[InformedWrites { first, last_sequence: first.sequence, marker }]);
+            let range = InformedWrites { first, last_sequence: first.sequence, marker };
+            let list = create_annotation_write(&InformedList::from_items(vec![range]));
             self.log.offered_ids.insert(first);
             list.iter().chain([&admitted]).for_each(|admitted| self.log.append_write(admitted));
         }

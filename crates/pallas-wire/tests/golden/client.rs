@@ -43,6 +43,7 @@ pub fn create_envelope_offer() -> ClientRequest {
     let context = WriteContext {
         branch: 0x0607,
         known_marker: Some(BranchPosition { branch: 0x0809, position: POSITION }),
+        earlier_markers: vec![BranchPosition { branch: 0x0a0b, position: POSITION }],
         seen_attachments: [WritePosition(10)].into(),
         has_unknown_read_versions: true,
     };

@@ -186,7 +186,11 @@ impl Replay {
             write_id = self.generate_id(&write_id);
         }
         let (device, authorization) = (entry.device.clone(), Authorization::create_rejection(Outcome::Conflict));
-        Ok(Some(AdmittedWrite { device, authorization, ..create_generated_write(write_id, entry.time_ms, vec![change]) }))
+        Ok(Some(AdmittedWrite {
+            device,
+            authorization,
+            ..create_generated_write(write_id, entry.time_ms, vec![change])
+        }))
     }
 }
 

@@ -14,7 +14,7 @@ use pallas_wire::register::fork::Fork;
 use pallas_wire::write::Change;
 
 use super::{adopt_branch, read_stripes, salvage_source};
-use crate::annotation::create_annotation_write;
+use crate::annotation::{InformedList, create_annotation_write};
 use crate::erasure::test_log::{TestLog, create_key, create_photo, create_photo_changes};
 use crate::salvage::{AdoptionOptions, Replay, SalvagedWrite};
 
@@ -215,7 +215,7 @@ fn save_informed_write(log: &mut TestLog, branch: &TestLog, changes: Vec<Change>
     let marker = BranchPosition { branch: 0, position: branch.entries.get_erasures().find_last_position() };
     let first = branch.clone().save_changes(changes.clone());
     let range = InformedWrites { first, last_sequence: first.sequence, marker };
-    log.append_writes(create_annotation_write(&[range]).as_slice());
+    log.append_writes(create_annotation_write(&InformedList::from_items(vec![range])).as_slice());
     assert!(log.entries.last().unwrap().outcome.is_effective());
     log.save_write("ana", first, changes);
     first
@@ -339,6 +339,29 @@ fn a_record_with_an_informed_write_keeps_no_erased_or_uninformed_value() {
 }
 
 #[test]
+fn a_listed_creation_of_this_branch_stays_and_spares_no_other_record_of_its_store() {
+    let (log, mut branch, fork_position) = create_fork();
+    branch.erase_patient();
+    let marker = BranchPosition { branch: 0, position: branch.entries.get_erasures().find_last_position() };
+    for (id, expected_value) in [("1", Some(r#"{"note":"new"}"#.into())), ("2", None)] {
+        let mut log = log.clone();
+        let changes = vec![Change::new(create_key(id), Put, r#"{"note":"new"}"#)];
+        let first = branch.clone().save_changes(changes.clone());
+        let creations = vec![InformedWrites { first, last_sequence: first.sequence, marker }];
+        log.append_writes(create_annotation_write(&InformedList { items: Vec::new(), creations }).as_slice());
+        log.save_write("ana", first, changes);
+        if id != "1" {
+            let changes = vec![Change::new(create_key("1"), Put, r#"{"note":"old","ward":2}"#)];
+            log.save_write("ana", WriteId { sequence: first.sequence + 1, ..first }, changes);
+        }
+
+        salvage_branch(&mut log, &branch, fork_position);
+
+        assert_eq!((log.read_value(create_key("1")), log.has_text("old")), (expected_value, false));
+    }
+}
+
+#[test]
 fn a_write_after_an_informed_creation_stays_unless_it_has_overwritten_it() {
     for has_read_creation in [false, true] {
         let (mut log, mut branch, fork_position) = create_fork();
@@ -428,7 +451,8 @@ fn offer_last_write(log: &mut TestLog, branch: &TestLog, fork_position: WritePos
     let salvaged = read_stripes(branch, 1..=branch.get_position().0).pop().unwrap();
     let (mut offered, first) = (salvaged.admitted.clone(), salvaged.admitted.write.id);
     let marker = BranchPosition { branch: 0, position: branch.entries.get_erasures().find_last_position() };
-    log.append_writes(create_annotation_write(&[InformedWrites { first, last_sequence: 1, marker }]).as_slice());
+    let list = InformedList::from_items(vec![InformedWrites { first, last_sequence: 1, marker }]);
+    log.append_writes(create_annotation_write(&list).as_slice());
     WriteFilter::new(log.entries.get_erasures())
         .filter_write(&mut offered, |_, erasure| erasure.is_known(marker, fork_position, 0));
     log.append_writes(&[offered]);

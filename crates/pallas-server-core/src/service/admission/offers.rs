@@ -15,11 +15,13 @@ use pallas_wire::system_record::SystemRecord;
 use pallas_wire::write::{AdmittedWrite, MAX_BATCH_CHANGES, MAX_WRITE_BYTES, Rules, Write};
 
 use super::Admission;
+use crate::annotation::InformedList;
 use crate::annotation::get_closing_write_id;
 use crate::context::Session;
 use crate::effect::Source;
 use crate::service::authorization::authorize_write;
 use crate::service::credit::MAX_GRANTED_BYTES;
+use crate::service::erasure_gate::ErasureGate;
 use crate::service::offer_queue::OfferedWrite;
 use crate::service::system_records::create_system_write;
 
@@ -58,7 +60,9 @@ impl Offer {
         find_shared_position: impl Fn(BranchId) -> WritePosition,
     ) -> Self {
         let mut shared_positions = BTreeMap::new();
-        let branches = envelopes.iter().flat_map(|envelope| envelope.context.list_branches());
+        let branches = envelopes.iter().flat_map(|Envelope { context, .. }| {
+            context.list_branches().chain(context.earlier_markers.iter().map(|marker| marker.branch))
+        });
         for branch in branches.filter(|&branch| !is_same_branch(branch, own_branch)) {
             shared_positions.entry(branch).or_insert_with(|| find_shared_position(branch));
         }
@@ -77,6 +81,17 @@ impl Offer {
             is_foreign.then(|| (write.id, context.known_marker.unwrap_or(no_marker)))
         }))
     }
+
+    /// Returns the creations whose authors knew of a marker that a forced recovery has rolled back, and `erasures` lack.
+    fn list_informed_creations(&self, erasures: &ErasureGate) -> Vec<InformedWrites> {
+        let is_rolled_back = |marker: &&BranchPosition| {
+            self.shared_positions.get(&marker.branch).is_some_and(|&shared| marker.position > shared)
+                && !erasures.has_salvaged_marker(**marker)
+        };
+        InformedWrites::collect_ranges(self.envelopes.iter().flat_map(|Envelope { context, write, .. }| {
+            context.earlier_markers.iter().filter(is_rolled_back).map(|&marker| (write.id, marker))
+        }))
+    }
 }
 
 impl Admission {
@@ -90,7 +105,8 @@ impl Admission {
     ) -> Result<(), InvalidOffer> {
         self.check_offer(connection, author, &offer, is_granted)?;
         let (source, peer) = (Source::Device(connection), &author.peer);
-        let informed_list = self.informed_outboxes.record_ranges(offer.list_foreign_writes());
+        let (items, creations) = (offer.list_foreign_writes(), offer.list_informed_creations(&self.erasures));
+        let informed_list = self.informed_outboxes.record_list(&InformedList { items, creations });
         let informed_list_id = informed_list.and_then(|list| self.queue_prerequisite(list));
         let Offer { envelopes, is_outbox_start, is_legacy, shared_positions } = offer;
         let get_shared_position = |branch| shared_positions.get(&branch).copied();

@@ -6,7 +6,7 @@ use pallas_wire::erasure::{BranchPosition, InformedWrites};
 
 use super::identities::revoke_key;
 use super::{force_recovery, split_devices};
-use crate::annotation::create_annotation_write;
+use crate::annotation::{InformedList, create_annotation_write};
 use crate::server::tests::cluster::Cluster;
 
 #[test]
@@ -34,7 +34,7 @@ fn the_list_of_informed_writes_is_logged_before_their_device_may_offer_them() {
         cluster.wait_until_saved(device, &write);
     }
 
-    let list_id = create_annotation_write(&[shared, informed]).unwrap().write.id;
+    let list_id = create_annotation_write(&InformedList::from_items(vec![shared, informed])).unwrap().write.id;
     assert_eq!(cluster.get_log(spare), [sealed.id, list_id, write.id]);
 }
 

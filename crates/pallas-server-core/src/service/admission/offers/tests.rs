@@ -284,3 +284,31 @@ fn a_write_of_another_branch_waits_for_its_salvage_and_is_a_conflict_once_that_b
         assert_eq!((site.log.last().unwrap().write_id, site.get_last_outcome()), (write.id, expected_outcome));
     }
 }
+
+#[test]
+fn a_creation_is_listed_only_while_the_log_lacks_an_earlier_marker_that_its_author_knew() {
+    for (position, is_salvaged, is_listed) in [(SHARED_POSITION.0, false, false), (5, false, true), (5, true, false)] {
+        let mut site = Site::new(FormatLevel::V0_5);
+        let marker = BranchPosition { branch: OTHER_BRANCH, position: WritePosition(position) };
+        if is_salvaged {
+            let (salvaged, mut index) = (
+                ErasureMarker { origins: vec![marker], ..ErasureMarker::new(ErasureReason::Record) },
+                ErasureIndex::default(),
+            );
+            index.insert_marker(&salvaged, WritePosition(2), create_put(create_producer(9), 0).id, 0);
+            site.admission.erasures = ErasureGate::new(index);
+        }
+        let context = WriteContext { branch: OWN_BRANCH, earlier_markers: vec![marker], ..WriteContext::default() };
+        let write = create_put(create_producer(1), 0);
+
+        site.offer_envelope(1, Envelope::new(context, write.clone())).unwrap();
+        site.log_batches(2);
+
+        let (last, lists) = site.log.split_last().unwrap();
+        let creations =
+            lists.iter().flat_map(|entry| serde_json::from_slice::<InformedList>(&entry.value).unwrap().creations);
+        let expected =
+            is_listed.then_some(InformedWrites { first: write.id, last_sequence: write.id.sequence, marker });
+        assert_eq!((last.write_id, Vec::from_iter(creations)), (write.id, Vec::from_iter(expected)));
+    }
+}
