@@ -3,6 +3,7 @@
 pub mod block;
 pub mod cipher;
 pub mod compression;
+pub mod delta;
 pub mod entry;
 pub mod erasure;
 #[cfg(test)]

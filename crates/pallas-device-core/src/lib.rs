@@ -248,11 +248,6 @@ impl Device {
         self.client.get_branch_history()
     }
 
-    /// Keeps [`DeviceStatus::saved_position`] current until it has reached `position`.
-    pub fn watch_saved_position(&mut self, position: WritePosition) {
-        self.client.watched_position = self.client.watched_position.max(position);
-    }
-
     /// Handles the deadlines up to `now`, releases sealed writes, offers new ones, and collects all that is to be sent.
     pub fn finish_transaction(&mut self, now: Instant, storage: &mut dyn Storage) -> Result<Ready, StorageError> {
         for request in self.client.collect_requests(now, storage)? {

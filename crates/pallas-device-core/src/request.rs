@@ -73,6 +73,9 @@ pub struct Read {
     /// Answers a list or index query from this subscription's records alone, without the server.
     pub subscription: Option<String>,
     pub partial_pages: PartialPages,
+    /// Has a query of changes wait for the server's next frame, or for a saved write after its position. The next such
+    /// read should start where its answer ends.
+    pub is_stream: bool,
 }
 
 /// Whether a list that neither a server nor a subscription can answer returns the records that the device has.
@@ -94,6 +97,7 @@ impl Read {
             consistency,
             timeout: Self::DEFAULT_TIMEOUT,
             subscription: None,
+            is_stream: false,
             partial_pages: PartialPages::default(),
         }
     }

@@ -16,6 +16,7 @@ use pallas_wire::write_block::{DecodedBlock, WriteBlock};
 
 use crate::archive::{ArchiveEffect, ArchiveEvent};
 use crate::local_copy::LocalValue;
+use crate::service::FrameJob;
 
 #[derive(Clone, Debug)]
 pub enum Event {
@@ -114,6 +115,8 @@ pub enum StoreEffect {
         access: Access,
         is_confirmed: bool,
     },
+    /// Like [`Self::Answer`], it need observe only the completed effects.
+    BuildFrames(Box<FrameJob>),
 }
 
 #[derive(Clone, Debug)]
@@ -150,6 +153,7 @@ pub enum StoreEvent {
         read_id: u64,
         answer: ReadAnswer,
     },
+    FramesBuilt(Box<FrameJob>),
 }
 
 /// A search for the receipts of `write_ids`. The driver returns it unchanged.

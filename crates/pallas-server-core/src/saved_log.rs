@@ -14,6 +14,7 @@ use pallas_wire::write::{AdmittedWrite, Receipt};
 
 use crate::bundle::encode_bundle;
 use crate::effect::{StoreEffect, StoreEvent};
+use crate::service::FrameJob;
 
 /// A server's log of saved writes.
 pub trait SavedLog {
@@ -46,6 +47,9 @@ pub trait SavedLog {
     fn find_receipts(&self, write_ids: &[WriteId]) -> Result<Vec<Receipt>, Self::Error>;
 
     fn answer_read(&self, request: &ReadRequest, access: &Access) -> Result<QueryAnswer, Self::Error>;
+
+    /// Calls [`FrameJob::build_frames`] with the current state.
+    fn build_frames(&self, job: &mut FrameJob);
 }
 
 /// Runs `effect` on `log`, and returns the event that completes it.
@@ -69,6 +73,10 @@ pub fn run_store_effect<Log: SavedLog>(log: &mut Log, effect: StoreEffect) -> Re
         }
         StoreEffect::DecodeBlock { connection, block } => {
             StoreEvent::BlockDecoded { connection, decoded: block.decode() }
+        }
+        StoreEffect::BuildFrames(mut job) => {
+            log.build_frames(&mut job);
+            StoreEvent::FramesBuilt(job)
         }
         StoreEffect::FindReceipts(lookup) => {
             StoreEvent::ReceiptsFound { receipts: log.find_receipts(&lookup.write_ids)?, lookup }
@@ -152,6 +160,10 @@ mod memory {
 
         fn answer_read(&self, request: &ReadRequest, access: &Access) -> Result<QueryAnswer, Self::Error> {
             Ok(answer_from_log(self, &request.query, &request.producers, access))
+        }
+
+        fn build_frames(&self, job: &mut FrameJob) {
+            job.build_frames(&self[..]);
         }
     }
 }

@@ -15,6 +15,7 @@ use crate::content::ContentPart;
 use crate::envelope::Envelope;
 use crate::erasure::{BranchPosition, InformedWrites, UntaggedPosition};
 use crate::ids::BranchId;
+use crate::push::{FollowSet, FrameReceipt, PushFrame};
 use crate::query::{Query, QueryAnswer};
 use crate::transport::Priority;
 use crate::untagged_producers::UntaggedProducers;
@@ -119,6 +120,11 @@ pub enum ClientRequest {
     },
     /// No write will claim the placed chunk with this id. From release 0.5.
     DiscardContent(String),
+    /// From release 0.5, as are the next two. The first [`ClientReply::Frame`] follows even if it is empty.
+    Follow(FollowSet),
+    FrameReceived(FrameReceipt),
+    /// Makes the next frame due, even if it is empty.
+    RequestFrame,
 }
 
 impl ClientRequest {
@@ -225,6 +231,8 @@ pub enum ClientReply {
     ContentPlaced(Vec<String>),
     /// The site's format level is below 5, so content travels in its writes. From release 0.5.
     ContentDeclined,
+    /// From release 0.5.
+    Frame(PushFrame),
 }
 
 /// How often a device on a congested link may start an *exchange*, in which it sends all its waiting requests together.
@@ -253,7 +261,7 @@ impl RequestPace {
 impl ClientReply {
     pub fn priority(&self) -> Priority {
         match self {
-            Self::Read { .. } => Priority::Write,
+            Self::Read { .. } | Self::Frame(_) => Priority::Write,
             _ => Priority::Control,
         }
     }

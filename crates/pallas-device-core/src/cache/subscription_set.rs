@@ -74,12 +74,6 @@ impl Cache {
         Ok(Selector::new(selection, definition)?)
     }
 
-    /// Returns whether a subscription has every write up to `saved_position`, and so waits for the next.
-    pub fn has_current_subscription(&self, saved_position: WritePosition) -> bool {
-        let mut states = self.subscriptions.values().filter_map(Subscription::get_complete_state);
-        states.any(|(_, snapshot)| snapshot.position >= saved_position)
-    }
-
     /// Returns whether an index subscription has yet to reach `position`, and `is_changed` holds for its collection.
     pub fn has_lagging_index(&self, position: WritePosition, is_changed: impl Fn(&str) -> bool) -> bool {
         self.subscriptions.values().filter_map(Subscription::get_state).any(|(selector, snapshot)| {

@@ -98,14 +98,20 @@ impl Client {
         }
         let (query, consistency, deadline) = (read.query.clone(), read.consistency, now + read.timeout);
         let fallback_time = (consistency != Consistency::Confirmed).then(|| now + FALLBACK_TIMEOUT.min(read.timeout));
-        let state = ReadState::Querying;
+        let (state, is_stream) = (ReadState::Querying, read.is_stream);
         let app_read = AppRead { read, state, is_answered: false, fallback_time, deadline, backoff: Duration::ZERO };
         self.app_reads.insert(read_id, app_read);
         match self.check_server(consistency) {
+            Ok(()) if is_stream => self.following.waiting_reads.push(read_id),
             Ok(()) => _ = self.send_read(query, Purpose::App(read_id)),
             Err(error) => self.fail_read(storage, read_id, error)?,
         }
         Ok(())
+    }
+
+    /// Returns the query of the app's read `read_id`, unless that has ended.
+    pub(super) fn find_app_query(&self, read_id: ReadId) -> Option<&Query> {
+        self.app_reads.get(&read_id).map(|app_read| &app_read.read.query)
     }
 
     fn check_server(&self, consistency: Consistency) -> Result<(), ClientError> {

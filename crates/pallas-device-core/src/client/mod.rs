@@ -4,6 +4,7 @@ mod access;
 mod app_reads;
 mod deletions;
 mod erasure;
+mod following;
 mod gaps;
 mod hidden_attachments;
 mod legacy_server;
@@ -40,6 +41,7 @@ use rand::Rng;
 use self::access::ReadAccess;
 use self::app_reads::AppRead;
 use self::erasure::ErasurePoll;
+use self::following::Following;
 use self::legacy_server::LegacyServer;
 use self::missing_writes::MissingWrites;
 pub(crate) use self::observation::Observation;
@@ -81,6 +83,7 @@ pub struct Client {
     app_reads: BTreeMap<ReadId, AppRead>,
     subscriptions: Subscriptions,
     subscription_reads: Vec<SubscriptionRead>,
+    following: Following,
     progress: UploadProgress,
     /// The first index of the outbox when the last write was refused for lack of space.
     full_outbox_start: Option<u64>,
@@ -90,7 +93,6 @@ pub struct Client {
     /// Set if the current session's server is of release 0.4.
     legacy_server: Option<LegacyServer>,
     erasure_poll: ErasurePoll,
-    pub watched_position: WritePosition,
     pub events: VecDeque<Event>,
     /// Computed by [`Self::collect_requests`].
     pub next_deadline: Option<Instant>,
@@ -127,7 +129,7 @@ impl Client {
             app_reads: BTreeMap::new(),
             subscriptions: Subscriptions::default(),
             subscription_reads: Vec::new(),
-            watched_position: WritePosition::default(),
+            following: Following::default(),
             events: VecDeque::new(),
             next_deadline: None,
         })
@@ -182,6 +184,7 @@ impl Client {
         self.release = None;
         self.abandon_reads(storage)?;
         self.subscriptions.end_session();
+        self.following = Following::default();
         let Some(epoch) = epoch else { return Ok(()) };
         // A forced recovery may have dropped writes that the cache includes, and reuses their positions.
         if self.outbox.set_generation(storage, epoch)? {
@@ -265,6 +268,10 @@ impl Client {
                 saved_receipts = session.upload.handle_receipts(storage, &mut self.outbox, receipts)?;
                 session.upload.credit_bytes = credit_bytes;
             }
+            ClientReply::Frame(frame) => {
+                session.raise_saved_position(frame.position);
+                return self.handle_frame(now, storage, frame);
+            }
             ClientReply::Read { read_id, result } => {
                 session.gate.record_answer(|| measure_client_bytes(&result));
                 session.raise_saved_position(result.as_ref().map(|read| read.answer.position).unwrap_or_default());
@@ -304,6 +311,7 @@ impl Client {
         storage: &mut dyn Storage,
     ) -> Result<Vec<ClientRequest>, StorageError> {
         let has_unprepared_read = self.continue_preparation(now, storage)?;
+        self.update_follows(now, storage)?;
         let read_deadline = self.expire_reads(now, storage)?;
         let subscription_read_deadline = self.finish_subscription_reads(now, storage)?;
         let release_deadline = self.release_sealed_writes(storage)?.then_some(now);
@@ -334,8 +342,7 @@ impl Client {
             _ => None,
         });
         self.first_reads.record_answers(storage, &mut self.cache, answers)?;
-        let saved_position = self.get_saved_position();
-        let is_watching = self.watched_position > saved_position || self.cache.has_current_subscription(saved_position);
+        let is_watching = self.needs_saved_notice();
         let Some(session) = &mut self.session else { return Ok(Vec::new()) };
         let is_upload_due = session.gate.get_next_exchange_time() <= now || session.upload.has_grant();
         if session.is_serving() {
@@ -349,6 +356,7 @@ impl Client {
         self.reads.queue.update_requests(&mut session.requests);
         let has_unoffered_writes = session.upload.next_index() < self.outbox.indexes().end;
         let (mut requests, deadline) = session.take_due_requests(now, !is_upload_due && has_unoffered_writes);
+        requests.extend(self.following.receipt.take().map(ClientRequest::FrameReceived));
         self.reads.queue.record_transmission(now, &requests);
         self.next_deadline = self.next_deadline.into_iter().chain(deadline).min();
         if let Some(server) = &mut self.legacy_server {

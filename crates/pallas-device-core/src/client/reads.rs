@@ -31,11 +31,11 @@ pub(super) struct Reads {
 }
 
 #[derive(Debug)]
-struct SentRead {
-    query: Query,
+pub(super) struct SentRead {
+    pub query: Query,
     /// The writes below this outbox index were sealed when the read was sent, so the answer includes them.
-    released_end_index: u64,
-    purpose: Purpose,
+    pub released_end_index: u64,
+    pub purpose: Purpose,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -110,13 +110,24 @@ impl Client {
     ) -> Result<(), StorageError> {
         self.reads.queue.record_reply(now, sent_id, || measure_client_bytes(&reply));
         let Some(sent) = self.reads.sent.remove(&sent_id) else { return Ok(()) };
+        self.handle_answer(now, storage, sent_id, sent, reply)
+    }
+
+    pub(super) fn handle_answer(
+        &mut self,
+        now: Instant,
+        storage: &mut dyn Storage,
+        sent_id: ReadId,
+        sent: SentRead,
+        reply: Result<ReadAnswer, ReadRefusal>,
+    ) -> Result<(), StorageError> {
         let observation =
             reply.map_err(ClientError::from).and_then(|answer| self.observe_answer(storage, &sent, answer));
         match (sent.purpose, ClientError::split_storage_error(observation)?) {
             (Purpose::Erasures, Ok(Some(observation))) => self.apply_erasures(storage, observation),
             (Purpose::Erasures, _) => Ok(()),
             (Purpose::Subscription, observation) => {
-                self.handle_subscription_answer(now, storage, sent_id, &sent.query, observation)
+                self.handle_subscription_answer(now, storage, sent_id, &sent.query, observation).map(drop)
             }
             (Purpose::App(read_id) | Purpose::Fetch(read_id), Err(error)) => self.fail_read(storage, read_id, error),
             (Purpose::App(read_id) | Purpose::Fetch(read_id), Ok(observation)) => {
@@ -126,7 +137,7 @@ impl Client {
     }
 
     /// Returns `None` if the answer is unusable, so that the read must be repeated.
-    fn observe_answer(
+    pub(super) fn observe_answer(
         &mut self,
         storage: &mut dyn Storage,
         sent: &SentRead,
@@ -161,7 +172,10 @@ impl Client {
             return Ok(None);
         }
         let Reads { sent, last_id, recent_evidence, .. } = &mut self.reads;
-        recent_evidence.extend(observation.list_evidence().map(|evidence| (*last_id, evidence)));
+        for evidence in observation.list_evidence() {
+            recent_evidence.push_back((*last_id, evidence));
+            self.following.evidence_position = self.following.evidence_position.max(snapshot.position);
+        }
         let oldest_id = sent.keys().take(1).chain(self.app_reads.keys().take(1)).min();
         while recent_evidence
             .pop_front_if(|(last_id, _)| oldest_id.is_none_or(|oldest_id| oldest_id > last_id))

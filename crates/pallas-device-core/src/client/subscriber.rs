@@ -34,6 +34,7 @@ impl Client {
         }
     }
 
+    /// Returns whether the answer was a page that is now stored.
     pub(super) fn handle_subscription_answer(
         &mut self,
         now: Instant,
@@ -41,18 +42,20 @@ impl Client {
         read_id: ReadId,
         query: &Query,
         answer: Result<Option<Observation>, ClientError>,
-    ) -> Result<(), StorageError> {
+    ) -> Result<bool, StorageError> {
         if let (Query::Get { .. }, Ok(Some(observation))) = (query, &answer) {
             self.store_states(storage, observation)?;
         }
         let (subscriptions, mut context) = self.borrow_subscriptions(now, storage);
-        let Some(page) = subscriptions.handle_answer(&mut context, read_id, answer)? else { return Ok(()) };
-        if !self.fetch_omitted_copies(storage, query, &page)? {
-            let outcome = self.store_subscription_page(storage, &page)?;
-            let (subscriptions, mut context) = self.borrow_subscriptions(now, storage);
-            subscriptions.finish_page(&mut context, &page, outcome);
+        let Some(page) = subscriptions.handle_answer(&mut context, read_id, answer)? else { return Ok(false) };
+        if self.fetch_omitted_copies(storage, query, &page)? {
+            return Ok(false);
         }
-        Ok(())
+        let outcome = self.store_subscription_page(storage, &page)?;
+        let is_stored = matches!(outcome, PageOutcome::Stored);
+        let (subscriptions, mut context) = self.borrow_subscriptions(now, storage);
+        subscriptions.finish_page(&mut context, &page, outcome);
+        Ok(is_stored)
     }
 
     fn borrow_subscriptions<'a>(

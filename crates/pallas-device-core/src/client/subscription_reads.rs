@@ -41,7 +41,9 @@ impl Client {
             && let Some(edit_position) = page.items.iter().filter_map(|record| record.edit_position).max()
             && let Some(slot) = self.find_lagging_subscription(&name, edit_position)
         {
-            self.subscriptions.request_update(now, &self.cache, slot);
+            if !self.request_frame(slot) {
+                self.subscriptions.request_update(now, &self.cache, slot);
+            }
             let deadline = now + FALLBACK_TIMEOUT.min(read.timeout);
             self.subscription_reads.push(SubscriptionRead { read_id, name, read, edit_position, deadline });
         } else {

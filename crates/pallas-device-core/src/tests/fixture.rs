@@ -4,6 +4,7 @@ use std::time::Duration;
 use pallas_codec::entry::{LogEntry, Operation, RecordKey, WriteId, WritePosition};
 use pallas_codec::signing::SigningKey;
 use pallas_model::execution::answer_from_log;
+use pallas_model::execution::push::{Follower, RecentChanges};
 use pallas_model::record::{Evaluator, append_writes};
 use pallas_wire::client_message::{ClientReply, ClientRequest, ReadAnswer, ReadRequest, SiteNotice, SiteState};
 use pallas_wire::compatibility::{FormatLevel, Release};
@@ -27,6 +28,7 @@ use crate::{ClientError, Consistency, Event, Read, ReadId, ReadOutput, ReadValue
 pub const COLLECTION: &str = "patients";
 pub const CREDIT_BYTES: u32 = 4096;
 pub const TURN_BYTES: u32 = 10_000;
+const FRAME_BYTES: usize = 18 << 10;
 
 pub fn create_key(id: &str) -> RecordKey {
     RecordKey { collection: COLLECTION.into(), id: id.into() }
@@ -61,6 +63,9 @@ pub struct Server {
     next_grant: Option<ClientReply>,
     pub is_salvage_pending: bool,
     pub informed_writes: Vec<InformedWrites>,
+    follower: Option<Follower>,
+    /// Whether the device gets only the frames that it asks for.
+    pub delays_frames: bool,
 }
 
 impl Server {
@@ -98,8 +103,27 @@ impl Server {
                 let answer = answer_from_log(&self.log, &query, &producers, &Default::default());
                 ClientReply::Read { read_id, result: Ok(ReadAnswer { answer, is_confirmed: true }) }
             }
+            ClientRequest::Follow(set) => {
+                self.follower = Some(Follower::new(set, Default::default()));
+                self.create_frame(true)?
+            }
+            ClientRequest::RequestFrame => self.create_frame(true)?,
+            ClientRequest::FrameReceived(receipt) => {
+                self.follower.as_mut()?.handle_receipt(&receipt);
+                return None;
+            }
             _ => return None,
         })
+    }
+
+    /// Returns a frame if the device follows anything that lacks a position, or with `is_forced`.
+    fn create_frame(&mut self, is_forced: bool) -> Option<ClientReply> {
+        let position = self.get_position();
+        let follower = self.follower.as_mut().filter(|follower| !follower.is_empty() && !follower.awaits_receipt())?;
+        let is_forced = is_forced || follower.is_behind(position);
+        follower
+            .create_frame(&self.log[..], &mut RecentChanges::default(), FRAME_BYTES, is_forced)
+            .map(ClientReply::Frame)
     }
 
     fn save_offer(&mut self, request: &ClientRequest) -> ClientReply {
@@ -203,11 +227,13 @@ impl Fixture {
     }
 
     pub fn connect(&mut self) {
+        self.server.follower = None;
         self.client.replace_session(&mut self.storage, Some(Epoch::default())).unwrap();
         self.send_notice();
     }
 
     pub fn disconnect(&mut self) {
+        self.server.follower = None;
         self.client.replace_session(&mut self.storage, None).unwrap();
     }
 
@@ -233,8 +259,15 @@ impl Fixture {
 
     /// Lets the server handle the client's requests, and returns its replies without delivering them.
     pub fn take_replies(&mut self) -> Vec<ClientReply> {
-        let requests = self.take_requests().into_iter();
-        let mut replies = Vec::from_iter(requests.filter_map(|request| self.server.create_reply(request)));
+        let is_about_frames =
+            |request: &_| matches!(request, ClientRequest::Follow(_) | ClientRequest::FrameReceived(_));
+        let (first, others): (Vec<_>, Vec<_>) = self.take_requests().into_iter().partition(is_about_frames);
+        let mut replies = Vec::from_iter(first.into_iter().filter_map(|request| self.server.create_reply(request)));
+        // As on a real site, a write's receipt precedes the frame with that write.
+        if !self.server.delays_frames {
+            replies.extend(self.server.create_frame(false));
+        }
+        replies.extend(others.into_iter().filter_map(|request| self.server.create_reply(request)));
         replies.extend(self.server.next_grant.take());
         replies
     }

@@ -205,7 +205,9 @@ fn a_subscription_with_a_permanent_error_is_not_complete() {
     let mut fixture = create_ward_subscriber(1);
     fixture.exchange_messages();
     fixture.server.save_change(create_change("other", Put, json!({})));
-    fixture.send_notice();
+    let Some(ClientReply::Frame(frame)) = fixture.take_replies().pop() else { panic!("expected a frame") };
+    let parts = vec![(0, pallas_wire::push::FramePart::Ended)];
+    fixture.deliver_reply(ClientReply::Frame(pallas_wire::push::PushFrame { parts, ..frame }));
     fixture.now = fixture.now + Duration::from_secs(10);
     let mut replies = fixture.take_replies();
     let Some(ClientReply::Read { result, .. }) = replies.last_mut() else { panic!("expected a poll") };
@@ -333,6 +335,7 @@ fn a_record_that_an_own_saved_patch_applied_to_is_not_missing() {
     for (is_subscribed, is_sealed) in itertools::iproduct!([false, true], [false, true]) {
         let mut fixture = create_subscriber(&["b"], if is_subscribed { "" } else { "b" });
         assert_eq!(fixture.read_record("a"), Ok(Value::Null));
+        fixture.server.delays_frames = true;
         fixture.server.save_change(create_change("a", Put, json!({})));
         fixture.submit_write("a", Patch, json!({"weight": 50}));
         fixture.run_round_trip();

@@ -189,6 +189,7 @@ fn a_listed_record_names_the_saved_increment_that_it_includes() {
         let mut fixture = create_reader();
         subscribe_to_prefix(&mut fixture, "");
         fixture.exchange_messages();
+        fixture.server.delays_frames = true;
         if has_foreign_write {
             fixture.server.save_change(create_change("b", Put, json!({})));
         }

@@ -4,8 +4,8 @@ use std::collections::VecDeque;
 use std::pin::Pin;
 use std::time::Duration;
 
-use pallas_codec::entry::{LogEntry, WritePosition};
-use pallas_device_core::{ClientError, Consistency, Read, ReadValue};
+use pallas_codec::entry::LogEntry;
+use pallas_device_core::{ClientError, Consistency, Read, ReadValue, Source};
 use pallas_wire::ids::Epoch;
 use pallas_wire::query::{ChangeFilter, Query};
 use parking_lot::Mutex;
@@ -13,14 +13,12 @@ use tokio::time::Instant;
 
 use super::reads::report_unexpected_answer;
 use super::{Answer, ChangeCursor, Device};
-use crate::Status;
-use crate::runtime::HostEvent;
 
 /// A page has half as many items after each failure, because a saturated link carries only small answers.
 const MAX_PAGE_ITEM_COUNT: u32 = 256;
 /// The largest page takes less at 50 kbit/s. The loss of the connection ends a read at once.
 const PAGE_TIMEOUT: Duration = Duration::from_hours(1);
-/// A feed that has caught up asks at most this often, so that a busy site's writes reach it in groups.
+/// A feed that has caught up, and to which the server does not push, asks at most this often, so that a busy site's writes reach it in groups.
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// The interval after a poll that failed, or that found only writes outside the filter.
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
@@ -64,7 +62,9 @@ impl ChangeFeed {
                 self.device.record_shown_position(self.create_cursor(&entry), Some(&self.filter));
                 return Ok(entry);
             }
-            tokio::time::sleep_until(self.next_poll_time).await;
+            if self.next_poll_time > Instant::now() {
+                tokio::time::sleep_until(self.next_poll_time).await;
+            }
             let delay = match self.fetch_page().await {
                 Err(error) if error.is_transient() => RETRY_INTERVAL,
                 result => result?,
@@ -80,17 +80,11 @@ impl ChangeFeed {
 
     /// Returns the time to wait before the next call.
     async fn fetch_page(&mut self) -> Result<Duration, ClientError> {
-        let next_position = WritePosition(self.cursor.position.0.saturating_add(1));
-        self.device.send_host_event(HostEvent::WatchSaved(next_position)).await?;
         // A device that has had no server knows no branch.
         self.device.wait_for_status(|status| status.epoch > 0).await?;
         self.cursor = self.device.resolve_cursor(self.cursor, &self.filter).await?;
-        let is_ready = |status: &Status| {
-            let is_foreign = self.cursor.check_branch(Epoch::from(status.epoch).branch()).is_err();
-            // Without a server, it may be the device that has missed a forced recovery.
-            status.has_quorum && (is_foreign || status.saved_position >= next_position.0)
-        };
-        let status = self.device.wait_for_status(is_ready).await?;
+        // Without a server, it may be the device that has missed a forced recovery.
+        let status = self.device.wait_for_status(|status| status.has_quorum).await?;
         self.cursor.check_branch(Epoch::from(status.epoch).branch())?;
         let answer = self.read_page().await?;
         self.cursor.check_branch(answer.cursor.branch.unwrap_or_default())?;
@@ -100,6 +94,8 @@ impl ChangeFeed {
         self.entries = page.items.into();
         Ok(match page.next {
             Some(_) => Duration::ZERO,
+            // No round confirms a frame.
+            None if answer.source != Source::Confirmed => Duration::ZERO,
             None if self.entries.is_empty() => RETRY_INTERVAL,
             None => POLL_INTERVAL,
         })
@@ -108,7 +104,7 @@ impl ChangeFeed {
     async fn read_page(&mut self) -> Result<Answer<ReadValue>, ClientError> {
         let query =
             Query::Changes { filter: self.filter.clone(), after: self.cursor.position, limit: self.page_item_count };
-        let read = Read { timeout: PAGE_TIMEOUT, ..Read::new(query, Consistency::Confirmed) };
+        let read = Read { timeout: PAGE_TIMEOUT, is_stream: true, ..Read::new(query, Consistency::Confirmed) };
         let device = self.device.clone();
         let result =
             self.page_read.get_mut().get_or_insert_with(|| Box::pin(async move { device.run_read(read).await })).await;
@@ -120,10 +116,12 @@ impl ChangeFeed {
 
 #[cfg(test)]
 mod tests {
+    use pallas_codec::entry::WritePosition;
     use pallas_wire::client_message::ReadRefusal;
     use tokio::sync::{mpsc, watch};
 
     use super::*;
+    use crate::Status;
     use crate::runtime::Command;
 
     fn create_device(commands: mpsc::Sender<Command>, status: watch::Receiver<Status>) -> Device {
@@ -155,12 +153,10 @@ mod tests {
         let mut feed =
             create_device(commands, status).follow_changes(ChangeFilter::default(), cursor.parse::<ChangeCursor>()?);
         let run_device = async {
-            while let Some(Command::Host(_, responder)) = receiver.recv().await {
-                _ = responder.send(Ok(()));
-                tokio::task::yield_now().await;
-                let status = Status { epoch: second_epoch, has_quorum: true, saved_position: 50, ..Status::default() };
-                status_sender.send_replace(status);
-            }
+            tokio::task::yield_now().await;
+            let status = Status { epoch: second_epoch, has_quorum: true, saved_position: 50, ..Status::default() };
+            status_sender.send_replace(status);
+            receiver.recv().await;
         };
         tokio::select! {
             biased;

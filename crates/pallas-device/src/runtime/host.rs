@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use pallas_codec::entry::WritePosition;
 use pallas_device_core::Input;
 use pallas_device_core::storage::StorageError;
 use pallas_wire::access_point::AccessPoint;
@@ -22,8 +21,6 @@ pub enum HostEvent {
     NetworkChange,
     AccessPoint(AccessPoint),
     StartRound,
-    /// A change feed waits for this position.
-    WatchSaved(WritePosition),
     Close,
 }
 
@@ -59,7 +56,6 @@ impl Driver<'_> {
                 self.enter_state(self.run_state)?;
             }
             HostEvent::AccessPoint(access_point) => self.access_point = access_point,
-            HostEvent::WatchSaved(position) => self.watched_position = self.watched_position.max(position),
             HostEvent::Close => self.commands.close(),
         }
         Ok(())

@@ -10,7 +10,6 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::rc::Rc;
 use std::time::Duration;
 
-use pallas_codec::entry::WritePosition;
 use pallas_device_core::acceptor::AcceptorConfig;
 use pallas_device_core::power::PowerPolicy;
 use pallas_device_core::storage::StorageError;
@@ -126,7 +125,6 @@ struct Driver<'a> {
     completions: Vec<Completion>,
     status: Status,
     status_sender: &'a watch::Sender<Status>,
-    watched_position: WritePosition,
     access_point: AccessPoint,
     /// This clock counts the time that the system spends in suspend.
     start_time: boot_time::Instant,
@@ -185,7 +183,6 @@ impl<'a> Driver<'a> {
             run_state: RunState::Foreground,
             power: PowerPolicy::default(),
             power_deadline: None,
-            watched_position: WritePosition::default(),
             access_point: AccessPoint::default(),
             retry_time: None,
             last_failure_time: None,
@@ -246,7 +243,6 @@ impl<'a> Driver<'a> {
         self.end_finished_round()?;
         let now = self.get_time();
         let persist_output = |engine: &mut Engine| {
-            engine.machine.watch_saved_position(self.watched_position);
             engine.machine.set_access_point(self.access_point);
             engine.machine.finish_transaction(now, &mut engine.store)?.persist(&mut engine.store)
         };

@@ -16,9 +16,8 @@ use crate::record::LogReader;
 
 /// Answers `query` for a reader whose own writes come from `producers` (rule W4).
 pub fn answer_from_log(log: &[LogEntry], query: &Query, producers: &[ProducerId], access: &Access) -> QueryAnswer {
-    let find_last_write = |&producer| log.iter().map(|entry| entry.write_id).filter(|id| id.producer == producer).max();
     let Ok(result) = execute_query(log, query, access);
-    let included_writes = producers.iter().filter_map(find_last_write).collect();
+    let included_writes = producers.iter().filter_map(|&producer| log.find_last_write(producer)).collect();
     QueryAnswer { position: log.get_last_position(), included_writes, result }
 }
 
@@ -33,6 +32,10 @@ impl QuerySource for [LogEntry] {
             let outcome = entries.find(|entry| entry.outcome == Outcome::Overwrote).unwrap_or(last).outcome;
             Receipt { write_id, position: last.position, outcome }
         }))
+    }
+
+    fn find_last_write(&self, producer: ProducerId) -> Option<WriteId> {
+        self.iter().map(|entry| entry.write_id).filter(|id| id.producer == producer).max()
     }
 
     fn scan_keys(&self, start: RecordKey, order: SortOrder) -> Rows<'_, RecordKey, Infallible> {

@@ -3,10 +3,11 @@
 mod empty_ranges;
 mod memory_log;
 mod pagination;
+pub mod push;
 
 use std::collections::{HashMap, HashSet};
 
-use pallas_codec::entry::{LogEntry, Operation, RecordKey, WriteId, WritePosition};
+use pallas_codec::entry::{LogEntry, Operation, ProducerId, RecordKey, WriteId, WritePosition};
 
 pub use self::empty_ranges::EmptyRanges;
 use self::empty_ranges::RowSkipper;
@@ -36,6 +37,8 @@ pub trait QuerySource: LogReader {
     fn get_erasures(&self) -> ErasureIndex;
 
     fn find_receipt(&self, write_id: WriteId) -> Result<Option<Receipt>, Self::Error>;
+
+    fn find_last_write(&self, producer: ProducerId) -> Option<WriteId>;
 
     /// Yields each key that has an entry, from `start` on in `order`.
     fn scan_keys(&self, start: RecordKey, order: SortOrder) -> Rows<'_, RecordKey, Self::Error>;

@@ -98,7 +98,7 @@ impl TermMatcher {
     }
 
     /// Returns the term under which a record with the ascending `terms` is listed, or `None` if it does not match.
-    pub(super) fn find_term(&self, terms: Vec<IndexTerm>) -> Option<IndexTerm> {
+    pub(super) fn find_term<'a>(&self, terms: &'a [IndexTerm]) -> Option<&'a IndexTerm> {
         let has_term = |range: &TermRange| {
             terms.get(terms.partition_point(|term| *term < range.start)).is_some_and(|term| *term < range.end)
         };
@@ -118,7 +118,7 @@ impl TermMatcher {
         is_matched[self.tokens.len()].then_some(())?;
         // A variant lists only the records that lack the word as it was typed.
         let typed_words = self.choose_scanned_words().map(|(_, words)| words);
-        let scanned_terms = terms.into_iter().filter(|term| self.ranges.iter().any(|range| range.contains(term)));
+        let scanned_terms = terms.iter().filter(|term| self.ranges.iter().any(|range| range.contains(term)));
         scanned_terms.min_by_key(|term| !typed_words.iter().flatten().any(|word| word.contains(term)))
     }
 

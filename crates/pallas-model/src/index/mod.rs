@@ -44,15 +44,11 @@ impl IndexEvaluation for IndexDefinition {
     }
 
     fn find_matching_term(&self, record: &[u8], matcher: &TermMatcher) -> Option<IndexTerm> {
-        Some(matcher.find_term(extract_whole_terms(self, record))?.to_row_term())
+        Some(matcher.find_term(&extract_whole_terms(self, record))?.to_row_term())
     }
 
     fn may_match_after(&self, operation: Operation, value: &[u8], matcher: &TermMatcher) -> bool {
-        match operation {
-            Operation::Put | Operation::Patch => self.find_matching_term(value, matcher).is_some(),
-            Operation::Increment => !self.extract_terms(value).is_empty(),
-            Operation::Delete => false,
-        }
+        RecordTerms::extract(self, value).may_match_after(operation, matcher)
     }
 
     fn resolve_condition(&self, condition: &IndexCondition) -> Result<TermMatcher, InvalidOperand> {
@@ -69,6 +65,33 @@ impl IndexEvaluation for IndexDefinition {
         }
         let is_prefix = matches!(condition, IndexCondition::Prefix(_));
         Ok(TermMatcher::from_words(search, fold_expanded(&raw_search).as_deref(), is_prefix).unwrap_or(range.into()))
+    }
+}
+
+/// The terms of one value under one definition, against which many conditions can be matched.
+#[derive(Clone, Debug)]
+pub(crate) struct RecordTerms(Vec<IndexTerm>);
+
+impl RecordTerms {
+    pub fn extract(definition: &IndexDefinition, value: &[u8]) -> Self {
+        Self(extract_whole_terms(definition, value))
+    }
+
+    pub fn get_size(&self) -> usize {
+        self.0.iter().map(|term| size_of::<IndexTerm>() + term.0.len()).sum()
+    }
+
+    pub fn matches(&self, matcher: &TermMatcher) -> bool {
+        matcher.find_term(&self.0).is_some()
+    }
+
+    /// See [`IndexEvaluation::may_match_after`].
+    pub fn may_match_after(&self, operation: Operation, matcher: &TermMatcher) -> bool {
+        match operation {
+            Operation::Put | Operation::Patch => self.matches(matcher),
+            Operation::Increment => !self.0.is_empty(),
+            Operation::Delete => false,
+        }
     }
 }
 

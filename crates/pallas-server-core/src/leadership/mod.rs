@@ -268,7 +268,10 @@ impl Leadership {
                 context.archive.on_message(context.now, &mut context.presence, &mut context.link, member, response)
             }
             DeviceBody::Client(request) => {
-                context.link.scheduler.shares.request_rate.record_request(context.now);
+                // The airtime of a frame includes that of its receipt.
+                if !matches!(request, ClientRequest::FrameReceived(_)) {
+                    context.link.scheduler.shares.request_rate.record_request(context.now);
+                }
                 self.link_prober.record_client_request(member);
                 self.handle_client_request(context, connection, request);
             }
@@ -393,6 +396,9 @@ impl Leadership {
                 let find_shared_position = |branch| self.proposer.find_shared_position(branch);
                 service.on_block_decoded(context, &self.roster, connection, decoded, find_shared_position);
             }
+            (StoreEvent::FramesBuilt(job), Phase::Serving(service)) => {
+                service.push.finish_job(context, &self.roster, *job);
+            }
             (StoreEvent::ReadDeferred { connection, read_id }, Phase::Serving(service)) => {
                 service.reads.finish_read(context, &self.roster, connection, read_id, Err(ReadRefusal::Restoring));
             }
@@ -424,6 +430,7 @@ impl Leadership {
         self.advance_tail_copy(context);
         if let (Phase::Serving(service), Some(replicator)) = (&mut self.phase, &mut self.replicator) {
             service.run_due_work(context, &self.roster, replicator);
+            service.push.run_due_work(context, &self.roster, self.notices.current());
         }
         self.notices.continue_broadcast(context, &self.roster);
         self.link_prober.send_due_probe(context, &self.roster);

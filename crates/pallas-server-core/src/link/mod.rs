@@ -36,7 +36,7 @@ const HIDDEN_PACKET_SPACING: Duration = Duration::from_millis(12);
 /// From this wait of packets for the link on, the classes below backlogs yield to requests.
 const MAX_SPARE_QUEUE_DELAY: Duration = Duration::from_millis(30);
 /// The channel access of a message, and that of its acknowledgement.
-const MESSAGE_ACCESS_AIRTIME: Duration = Duration::from_micros(400);
+pub(crate) const MESSAGE_ACCESS_AIRTIME: Duration = Duration::from_micros(400);
 
 /// The permission to start one turn at once.
 #[derive(Clone, Copy, Debug)]

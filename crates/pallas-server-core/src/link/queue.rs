@@ -41,6 +41,8 @@ pub enum Flow {
     Seal,
     /// The placement of any stripe but a seal's.
     Placement,
+    /// What the server pushes to subscriptions and change streams.
+    Frames,
 }
 
 /// Bulk data that waits to travel to or from `holder`.

@@ -19,6 +19,7 @@ mod legacy_devices;
 mod offer_queue;
 mod producer_owners;
 mod producer_table;
+mod push;
 mod reads;
 mod recent_deletions;
 mod salvage;
@@ -55,6 +56,8 @@ pub(crate) use self::credit::INITIAL_CREDIT_BYTES;
 use self::enrolment::Enrolments;
 use self::erasure_gate::Knowledge;
 pub use self::offer_queue::OfferedWrite;
+pub use self::push::FrameJob;
+use self::push::Push;
 use self::reads::Reads;
 use self::salvage::Salvage;
 pub(crate) use self::salvage::list_forks;
@@ -110,6 +113,7 @@ pub(crate) struct Service {
     /// Whether every member of the ensemble has the space for a drain.
     has_drain_space: bool,
     pub reads: Reads,
+    pub push: Push,
     pub salvage: Salvage,
     log: LogBuilder,
     budget: SpaceBudget,
@@ -161,6 +165,7 @@ impl Service {
             is_draining: false,
             has_drain_space: false,
             reads: Reads::default(),
+            push: Push::default(),
             salvage: Salvage::start(context, roster, value),
             log: LogBuilder::new(tail.restore_point),
             budget,
@@ -175,7 +180,8 @@ impl Service {
     }
 
     pub fn next_deadline(&self) -> Option<Instant> {
-        self.next_round_time.into_iter().chain(self.turns.next_deadline).chain(self.content_turns.next_deadline).min()
+        let deadlines = [self.turns.next_deadline, self.content_turns.next_deadline, self.push.next_deadline];
+        deadlines.into_iter().flatten().chain(self.next_round_time).min()
     }
 
     /// Returns whether the link is still reserved for the first write of each device, and for reads.
@@ -201,8 +207,13 @@ impl Service {
         request: ClientRequest,
         find_shared_position: impl Fn(BranchId) -> WritePosition,
     ) {
-        if let Some(reply) =
-            self.congestion.update_pace(connection, context.get_link_cost(connection), context.link.costs.base_cost())
+        // The pace does not apply to the receipt of a frame.
+        if !matches!(request, ClientRequest::FrameReceived(_))
+            && let Some(reply) = self.congestion.update_pace(
+                connection,
+                context.get_link_cost(connection),
+                context.link.costs.base_cost(),
+            )
         {
             roster.send_reply(context, connection, reply);
         }
@@ -259,6 +270,9 @@ impl Service {
             ClientRequest::Read(request) => {
                 self.reads.push_read(context, roster, replicator.rounds().last_started() + 1, connection, request);
             }
+            ClientRequest::Follow(set) => self.push.replace_follows(context, connection, set),
+            ClientRequest::FrameReceived(receipt) => self.push.handle_receipt(context.now, connection, &receipt),
+            ClientRequest::RequestFrame => self.push.request_frame(context.now, connection),
             ClientRequest::UntaggedProducers(list) => {
                 if let Some(session) = context.sessions.get(&connection) {
                     self.admission.record_untagged_producers(connection, &session.peer.name, list);
@@ -334,6 +348,7 @@ impl Service {
         self.congestion.remove_connection(connection);
         self.turns.remove_connection(connection);
         self.content_turns.remove_connection(connection);
+        self.push.remove_connection(connection);
         self.decoding_blocks.remove(&connection);
     }
 
@@ -357,6 +372,7 @@ impl Service {
         self.expedite_seal(context);
         self.turns.cancel_late_turns(context);
         self.content_turns.cancel_late_turns(context);
+        self.push.on_tick(context.now);
         self.request_blocks(context, roster);
         self.salvage.on_tick(context, roster, &mut self.admission);
     }

@@ -10,7 +10,7 @@ use pallas_codec::block::Dictionary;
 use pallas_codec::entry::{WriteId, WritePosition};
 use pallas_model::erasure::ErasureIndex;
 use pallas_server_core::archive::ArchiveEvent;
-use pallas_server_core::{Event, SavedLog, StoreEffect, StoreEvent, run_store_effect};
+use pallas_server_core::{Event, FrameJob, SavedLog, StoreEffect, StoreEvent, run_store_effect};
 use pallas_wire::client_message::ReadRequest;
 use pallas_wire::identity::Access;
 use pallas_wire::ids::Epoch;
@@ -35,6 +35,7 @@ pub(super) struct StoreWorker {
     ordered_effects: mpsc::Sender<(Epoch, StoreEffect)>,
     point_read_pool: ReadPool,
     scan_pool: ReadPool,
+    frame_pool: ReadPool,
     bundle_pool: rayon::ThreadPool,
 }
 
@@ -50,6 +51,7 @@ impl StoreWorker {
             ordered_effects,
             point_read_pool: ReadPool::new("point-read", POINT_READ_THREAD_COUNT)?,
             scan_pool: ReadPool::new("scan", SCAN_THREAD_COUNT)?,
+            frame_pool: ReadPool::new("frame", 1)?,
             bundle_pool: Priority::Normal.create_pool("bundle", BUNDLE_THREAD_COUNT)?,
         })
     }
@@ -58,6 +60,7 @@ impl StoreWorker {
         let pool = match &effect {
             StoreEffect::Answer { request, .. } if matches!(request.query, Query::Get { .. }) => &self.point_read_pool,
             StoreEffect::Answer { .. } => &self.scan_pool,
+            StoreEffect::BuildFrames(_) => &self.frame_pool,
             StoreEffect::PrepareBundle { .. } | StoreEffect::DecodeBlock { .. } => {
                 let executor = self.executor.clone();
                 return self.bundle_pool.spawn_fifo(move || _ = executor.complete_effect(epoch, effect));
@@ -158,6 +161,10 @@ impl SavedLog for &RecordStore {
 
     fn find_receipts(&self, write_ids: &[WriteId]) -> Result<Vec<Receipt>, StoreError> {
         RecordStore::find_receipts(self, write_ids)
+    }
+
+    fn build_frames(&self, job: &mut FrameJob) {
+        RecordStore::build_frames(self, job)
     }
 
     fn answer_read(&self, request: &ReadRequest, access: &Access) -> Result<QueryAnswer, StoreError> {

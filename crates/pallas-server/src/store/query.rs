@@ -20,6 +20,12 @@ use super::view::{View, get_replayed_bytes};
 
 type Rows<'a, T> = execution::Rows<'a, T, StoreError>;
 
+impl super::RecordStore {
+    pub fn build_frames(&self, job: &mut pallas_server_core::FrameJob) {
+        job.build_frames(&*self.shared.get_view());
+    }
+}
+
 impl LogReader for View {
     type Error = StoreError;
 
@@ -57,6 +63,10 @@ impl QuerySource for View {
 
     fn find_receipt(&self, write_id: WriteId) -> Result<Option<Receipt>> {
         View::find_receipt(self, write_id)
+    }
+
+    fn find_last_write(&self, producer: ProducerId) -> Option<WriteId> {
+        View::find_last_write(self, producer)
     }
 
     fn scan_keys(&self, start: RecordKey, order: SortOrder) -> Rows<'_, RecordKey> {

@@ -6,6 +6,7 @@
 
 mod oracle;
 mod outcomes;
+mod push;
 mod workload;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -20,7 +21,7 @@ use pallas_device_core::{
 use pallas_model::execution::{QuerySource, answer_from_log};
 use pallas_model::record::{LogReader, append_writes};
 use pallas_wire::client_message::{ClientReply, ClientRequest, ReadAnswer, ReadRefusal, SiteNotice, SiteState};
-use pallas_wire::compatibility::FormatLevel;
+use pallas_wire::compatibility::{FormatLevel, Release};
 use pallas_wire::envelope::{Envelope, WriteContext};
 use pallas_wire::identity::{Access, Peer, Role};
 use pallas_wire::ids::Epoch;
@@ -32,6 +33,7 @@ use rand_chacha::ChaCha8Rng;
 
 use self::oracle::Oracle;
 use self::outcomes::Outcomes;
+use self::push::Push;
 use crate::settings::choose_value;
 use crate::violation::{Check, Violation};
 
@@ -57,21 +59,25 @@ struct Simulation {
     outcomes: Outcomes,
     sealed_position: WritePosition,
     notice_count: u64,
+    /// `None` if the device polls.
+    push: Option<Push>,
     requests: Vec<ClientRequest>,
     replies: Vec<ClientReply>,
     /// Each unfinished read, with the oracle's `known_lengths` at its start.
     reads: BTreeMap<ReadId, (Read, BTreeMap<String, usize>)>,
 }
 
-/// Runs `seed` five times. In the second run the server's pages are short, so that a subscription loads in several steps.
+/// Runs `seed` five times with a server of 0.4, which the device polls, and again with one that pushes. In the second run the server's pages are short, so that a subscription loads in several steps.
 /// The next two have the rules of format level 4, and in the third each restart is a power loss. The last has level 5,
 /// and the client indexes and releases only a few rows in each transaction.
 pub(crate) fn check_answers(seed: u64, is_tracing: bool) -> Result<(), Violation> {
-    run_simulation(seed, u32::MAX, FormatLevel::V0_3, false, is_tracing)?;
-    run_simulation(seed, 1 + (seed % 3) as u32, FormatLevel::V0_3, false, is_tracing)?;
-    run_simulation(seed, 1 << (seed % 4), FormatLevel::V0_4, true, is_tracing)?;
-    run_simulation(seed, 2 << (seed % 4), FormatLevel::V0_4, false, is_tracing)?;
-    run_simulation(seed, 2 << (seed % 4), FormatLevel::V0_5, false, is_tracing)
+    [false, true].into_iter().try_for_each(|has_push| {
+        run_simulation(seed, u32::MAX, FormatLevel::V0_3, false, has_push, is_tracing)?;
+        run_simulation(seed, 1 + (seed % 3) as u32, FormatLevel::V0_3, false, has_push, is_tracing)?;
+        run_simulation(seed, 1 << (seed % 4), FormatLevel::V0_4, true, has_push, is_tracing)?;
+        run_simulation(seed, 2 << (seed % 4), FormatLevel::V0_4, false, has_push, is_tracing)?;
+        run_simulation(seed, 2 << (seed % 4), FormatLevel::V0_5, false, has_push, is_tracing)
+    })
 }
 
 fn run_simulation(
@@ -79,6 +85,7 @@ fn run_simulation(
     max_page_items: u32,
     format_level: FormatLevel,
     has_power_losses: bool,
+    has_push: bool,
     is_tracing: bool,
 ) -> Result<(), Violation> {
     let (mut rng, mut storage) = (ChaCha8Rng::seed_from_u64(seed), MemoryStorage::default());
@@ -98,6 +105,7 @@ fn run_simulation(
         outcomes: Outcomes::default(),
         sealed_position: WritePosition(0),
         notice_count: 0,
+        push: has_push.then(Push::default),
         requests: Vec::new(),
         replies: Vec::new(),
         reads: BTreeMap::new(),
@@ -127,7 +135,9 @@ impl Simulation {
                 self.save_foreign_write(changes);
             }
             14..32 => {
-                let read = workload::generate_read(&mut self.rng, self.oracle.log.get_last_position());
+                let mut read = workload::generate_read(&mut self.rng, self.oracle.log.get_last_position());
+                read.is_stream =
+                    self.push.is_some() && matches!(read.query, Query::Changes { .. }) && self.rng.random();
                 self.start_read(read)?;
             }
             32..34 => {
@@ -138,6 +148,7 @@ impl Simulation {
             34..38 => self.change_connection()?,
             38..43 => self.send_notice(),
             43..48 => self.now = self.now + Duration::from_millis(choose_value(&mut self.rng, &[100, 100, 300, 5000])),
+            48..56 if self.push.is_some() => self.send_frame(),
             48..74 => self.handle_request(),
             _ if self.replies.is_empty() => {}
             _ => {
@@ -255,6 +266,7 @@ impl Simulation {
         self.outcomes.record_answer(&read.query, &output.value);
         self.client.record_read(&mut self.storage, &output.shown_versions)?;
         self.submit_form(&output.value)?;
+        self.continue_stream(&read, &output)?;
         if let ReadValue::Records(Page { next: Some(next), .. }) = output.value {
             self.start_read(workload::continue_read(read, next)?)?;
             if self.synced_storage.is_some() {
@@ -343,6 +355,8 @@ impl Simulation {
             }
             self.reads.clear();
         }
+        self.push.iter_mut().for_each(Push::end_session);
+        self.client.server_release = if self.push.is_some() { Release::CURRENT } else { Release::V0_4 };
         self.client.replace_session(&mut self.storage, is_online.then(Epoch::default))?;
         self.send_notice();
         Ok(())
@@ -379,6 +393,15 @@ impl Simulation {
                 let receipts = envelopes.into_iter().map(save_write).collect();
                 ClientReply::Saved { receipts, credit_bytes: CREDIT_BYTES }
             }
+            ref offer @ ClientRequest::LegacyOffer { ref writes, .. }
+                if writes[0].predecessor().is_some_and(|id| self.find_receipt(id).is_none()) =>
+            {
+                return self.requests.push(offer.clone());
+            }
+            ClientRequest::LegacyOffer { writes, .. } => {
+                let receipts = writes.into_iter().map(|write| self.save_write(write, "own", None)).collect();
+                ClientReply::Saved { receipts, credit_bytes: CREDIT_BYTES }
+            }
             ClientRequest::Inquire(ids) => {
                 ClientReply::Logged { receipts: ids.into_iter().filter_map(|id| self.find_receipt(id)).collect() }
             }
@@ -394,7 +417,7 @@ impl Simulation {
                 let answer = answer_from_log(&self.oracle.log, &request.query, &request.producers, &Access::default());
                 ClientReply::Read { read_id: request.read_id, result: Ok(ReadAnswer { answer, is_confirmed: true }) }
             }
-            _ => return,
+            request => return self.handle_push_request(request),
         };
         self.replies.push(reply);
     }

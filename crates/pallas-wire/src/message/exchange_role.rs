@@ -44,7 +44,7 @@ impl From<&ServerMessage> for ExchangeRole {
             ServerBody::Holder(HolderRequest::Read { length, .. }) => {
                 Self { is_duplicated: u64::from(*length) > LONG_SAMPLE_BYTES, ..Self::default() }
             }
-            ServerBody::Client(ClientReply::AskKnownErasures(_)) => Self::REQUEST,
+            ServerBody::Client(ClientReply::AskKnownErasures(_) | ClientReply::Frame(_)) => Self::REQUEST,
             ServerBody::Client(ClientReply::Saved { receipts, .. }) => Self::for_reply(receipts.len()),
             ServerBody::Client(ClientReply::Read { .. } | ClientReply::Logged { .. }) => Self::for_reply(1),
             _ => Self::default(),
@@ -62,9 +62,11 @@ impl From<&DeviceMessage> for ExchangeRole {
                 | ClientRequest::Read(_)
                 | ClientRequest::Inquire(_),
             ) => Self::REQUEST,
-            DeviceBody::Client(ClientRequest::KnownErasures { .. } | ClientRequest::TaggedKnownErasures { .. }) => {
-                Self::for_reply(1)
-            }
+            DeviceBody::Client(
+                ClientRequest::KnownErasures { .. }
+                | ClientRequest::TaggedKnownErasures { .. }
+                | ClientRequest::FrameReceived(_),
+            ) => Self::for_reply(1),
             DeviceBody::Acceptor(AcceptorResponse::Appended { .. }) => {
                 Self { is_unordered: true, ..Self::for_reply(1) }
             }
