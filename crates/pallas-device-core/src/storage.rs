@@ -139,6 +139,9 @@ pub trait Storage {
     /// Returns the sum of [`Storage::measure_row`] over `table`.
     fn measure_table(&self, table: Table) -> u64;
 
+    /// Makes the next reads come from the flash, and not from a cache that would hide its damage.
+    fn evict_cached_pages(&self) {}
+
     /// Returns how many rows a long job may read in one transaction.
     fn get_slice_row_count(&self) -> usize {
         SLICE_ROW_COUNT

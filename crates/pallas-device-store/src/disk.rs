@@ -68,6 +68,9 @@ pub trait Disk {
     /// has the kind [`BAD_SECTOR`]; any other may be transient.
     fn read_range(&self, file: FileName, offset: u64, length: usize) -> io::Result<Vec<u8>>;
 
+    /// Asks the operating system to drop its cached copy of every file.
+    fn evict_cached_pages(&self) {}
+
     /// Creates `file` if it is missing.
     fn write_range(&self, file: FileName, offset: u64, data: &[u8]) -> io::Result<()>;
 

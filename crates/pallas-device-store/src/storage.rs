@@ -219,6 +219,10 @@ impl<D: Disk> Storage for LogStorage<D> {
         self.table_bytes[table as usize]
     }
 
+    fn evict_cached_pages(&self) {
+        self.log.disk.evict_cached_pages();
+    }
+
     fn has_lost_rows(&self) -> bool {
         self.get_statistics().has_lost_rows
     }

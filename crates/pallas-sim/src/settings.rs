@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use pallas_codec::cipher::DataKey;
 use pallas_codec::keyring::Keyring;
-use pallas_server_core::archive::ArchiveConfig;
+use pallas_server_core::archive::{ArchiveConfig, RestorePolicy};
 use pallas_wire::quorum::FAULT_BOUND;
 use pallas_wire::simulation::Mutation;
 use rand::seq::{IndexedRandom, index};
@@ -76,6 +76,10 @@ pub(crate) struct Settings {
     pub entries_per_stripe: usize,
     /// One in this many entries also has a stripe of an attachment.
     pub attachment_interval: Option<u64>,
+    /// What the operator sets once the site has format level 5.
+    pub restore_policy: RestorePolicy,
+    /// The longest time that a serving server takes to decode a stripe that it lacks.
+    pub max_copy_latency: Duration,
     /// The space for stripe fragments on each device while faults are injected.
     pub fragment_capacity_bytes: Range<u64>,
     /// The storage cap of each device, until a fault lowers it or the operator raises it.
@@ -136,6 +140,8 @@ impl Settings {
             archive: generate_archive_config(rng, ends_with_flood),
             entries_per_stripe: choose_value(rng, &[16, 32, 1_000]),
             attachment_interval: None,
+            restore_policy: RestorePolicy::Full,
+            max_copy_latency: Duration::ZERO,
             fragment_capacity_bytes: if is_storage_scarce {
                 4_000..8_000
             } else if rng.random_bool(0.2) {
@@ -193,7 +199,9 @@ impl Settings {
             self.archive.max_page_stripes = choose_value(rng, &[2, 4, 8]);
             self.archive.slice_stripe_count = choose_value(rng, &[2, 1_024]);
             self.archive.max_digested_bytes = choose_value(rng, &[1, 1 << 20]);
-            self.archive.defers_attachments = choose_value(rng, &[false, true]);
+            self.archive.defers_attachments = choose_value(rng, &[false, false, false, true]);
+            self.restore_policy = if rng.random_bool(0.75) { RestorePolicy::Records } else { RestorePolicy::Full };
+            self.max_copy_latency = choose_duration(rng, &[0, 10_000, 40_000]);
         }
     }
 }

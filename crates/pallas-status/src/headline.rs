@@ -156,7 +156,7 @@ impl Headline {
             Self::RestoringAttachments => (
                 Warning,
                 "Photos and files are still being restored.",
-                "Keep working, and leave the devices on. Try a missing photo again in a moment.",
+                "Keep working, and keep all phones and tablets on and near the Wi-Fi until this ends.",
             ),
             Self::BackupFailing => {
                 (Warning, "The backup is failing.", "Check that the backup disk is plugged in and has space.")

@@ -1,7 +1,7 @@
 //! A server's status, and what it means.
 
 use pallas_wire::status::archive::{
-    Advice, DrillOutcome, HolderStatus, PrefetchStatus, ReadinessReport, Shortage, Verdict,
+    Advice, DeferredStatus, DrillOutcome, HolderStatus, PrefetchStatus, ReadinessReport, Shortage, Verdict,
 };
 use pallas_wire::status::{BranchStatus, MemberStatus, ReleaseStatus, ServerState, ServerStatus};
 use serde::{Deserialize, Serialize};
@@ -82,7 +82,10 @@ impl ServerOverview {
             let names = Some(deferred.needed_devices.clone()).filter(|names| !names.is_empty());
             let procedure = "If the devices below are gone for good, request a forced recovery.";
             Finding::new(Headline::RestoringAttachments)
-                .with_details([format!("{} parts are left. Backups wait for them.", deferred.remaining_stripe_count)])
+                .with_details([
+                    "Keep all phones and tablets on, and near the Wi-Fi.".into(),
+                    describe_remaining_copy(deferred),
+                ])
                 .with_details(names.is_some().then_some(procedure))
                 .with_details(names.map(|names| Advice::BringDevices { names }))
         }));
@@ -282,6 +285,17 @@ fn describe_refused_devices(releases: &ReleaseStatus) -> Option<Finding> {
     (!releases.refused_devices.is_empty()).then(|| finding.with_devices(&releases.refused_devices))
 }
 
+/// Says how much of a server's copy is still only on the devices.
+pub fn describe_remaining_copy(deferred: &DeferredStatus) -> String {
+    let amount = match deferred.remaining_bytes {
+        // A server of release 0.4 reports no size.
+        0 => format!("{} parts", deferred.remaining_stripe_count),
+        bytes => format!("{} MB", bytes.div_ceil(1_000_000)),
+    };
+    let duration = deferred.remaining_seconds.map(|seconds| format!(", about {} min", seconds.div_ceil(60)));
+    format!("Left to copy from the devices: {amount}{}. Backups wait for that.", duration.unwrap_or_default())
+}
+
 fn describe_faults(status: &ServerStatus) -> Vec<Finding> {
     let mut findings = Vec::new();
     if let Some(failure) =
@@ -343,7 +357,7 @@ mod tests {
         let mut status = ServerStatus { state: ServerState::Serving, ..ServerStatus::default() };
         let (remaining_stripe_count, needed_devices) = (1, vec!["Ward 3".into()]);
         status.archive.deferred_attachments =
-            Some(pallas_wire::status::archive::DeferredStatus { remaining_stripe_count, needed_devices });
+            Some(DeferredStatus { remaining_stripe_count, needed_devices, ..DeferredStatus::default() });
         let text = format_findings(status, None);
         assert!(text.contains("Backups wait") && text.contains("request a forced recovery"), "{text}");
     }

@@ -61,6 +61,8 @@ pub enum Mutation {
     NoTailCopy,
     /// S7: the server serves before every stripe is verified.
     ServeBeforeVerification,
+    /// S11: every digest counts as matching.
+    TrustAnyDigest,
     /// D2: tail fragments are deleted up to the saved position instead of the sealed one.
     TrimUnsealedTail,
     /// D1: the deletion floor does not protect unfinished placements.

@@ -136,6 +136,16 @@ impl Disk for DirectoryDisk {
         Ok(data)
     }
 
+    #[cfg(any(target_os = "linux", target_os = "android"))]
+    fn evict_cached_pages(&self) {
+        // The advice is optional for a file system, and a read reports any error again.
+        for (name, _) in self.list_files().unwrap_or_default() {
+            if let Ok(file) = File::open(self.get_path(name)) {
+                _ = rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed);
+            }
+        }
+    }
+
     fn write_range(&self, name: FileName, offset: u64, data: &[u8]) -> io::Result<()> {
         let (open_file, page_bytes) = (self.open_file(name, true)?, SECTOR_BYTES as u64);
         let (first_page, end_page) = (offset / page_bytes, (offset + data.len() as u64).div_ceil(page_bytes));

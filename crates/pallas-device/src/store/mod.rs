@@ -208,6 +208,10 @@ impl Storage for Store {
         self.log.measure_table(table)
     }
 
+    fn evict_cached_pages(&self) {
+        self.log.evict_cached_pages();
+    }
+
     fn has_lost_rows(&self) -> bool {
         self.log.has_lost_rows()
     }

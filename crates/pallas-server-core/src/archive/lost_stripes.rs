@@ -10,6 +10,7 @@ use std::time::Duration;
 use pallas_codec::entry::WritePosition;
 use pallas_codec::hash::Hash;
 use pallas_wire::register::branch::LostStripes;
+use pallas_wire::stripe::Stripe;
 
 use super::context::Context;
 use super::coverage::StripeShortfalls;
@@ -50,7 +51,11 @@ impl Archive {
     /// As [`Self::list_blocked_stripes`], for the deferred attachments of a serving server.
     pub fn list_blocked_attachments(&self, presence: &Presence) -> LostStripes {
         let Phase::Serving(maintenance) = &self.phase else { return LostStripes::default() };
-        self.locate_stripes(&maintenance.stripe_states.list_blocked_hashes(&self.state.fetcher, presence))
+        self.locate_stripes(&maintenance.stripe_states.list_blocked_hashes(
+            &maintenance.manifest,
+            &self.state.fetcher,
+            presence,
+        ))
     }
 
     fn locate_stripes(&self, blocked: &BTreeSet<Hash>) -> LostStripes {
@@ -75,7 +80,9 @@ impl Archive {
         if let Phase::Restoring(restore) = &mut self.phase {
             restore.skip_blocked_statistics(&self.state.fetcher, presence);
         }
-        if self.list_stripe_margins(presence).into_iter().any(|margin| margin < 0) {
+        let lacks_holders = |stripe: &Stripe| stripe.compute_margin(|holder| presence.is_online(holder)) < 0;
+        if self.manifest().is_some_and(|manifest| manifest.iter_required_stripes().any(|stripe| lacks_holders(stripe)))
+        {
             presence.mark_offline_devices_lost();
         }
     }

@@ -566,8 +566,9 @@ impl Archive {
     }
 
     /// Returns, for each stripe in log order, how many online devices it can lose. A negative number is a lack of fragments.
+    /// It omits the attachments if they are too many to read at once. The margin of a readiness report includes them.
     pub fn list_stripe_margins(&self, presence: &Presence) -> Vec<i32> {
-        let stripes = self.manifest().into_iter().flat_map(Manifest::iter_required_stripes);
+        let stripes = self.manifest().into_iter().flat_map(|manifest| manifest.iter_unsliced_stripes(&self.config));
         stripes.map(|stripe| stripe.compute_margin(|holder| presence.is_online(holder))).collect()
     }
 

@@ -2,6 +2,7 @@
 
 mod event_loop;
 pub(crate) mod genesis_file;
+mod pending_reads;
 mod read_pool;
 mod storage;
 mod store_worker;

@@ -18,6 +18,7 @@ use pallas_wire::query::{Query, QueryAnswer};
 use pallas_wire::write::{AdmittedWrite, Receipt};
 
 use super::CompletionSender;
+use super::pending_reads::PendingReads;
 use super::read_pool::ReadPool;
 use crate::store::{Priority, RecordStore, StoreError};
 use crate::timing::run_timed_step;
@@ -41,7 +42,9 @@ pub(super) struct StoreWorker {
 
 impl StoreWorker {
     pub fn start(store: Arc<RecordStore>, completions: CompletionSender) -> Result<Self> {
-        let executor = Executor { store, completions };
+        let polled_store = store.clone();
+        let pending_reads = PendingReads::start(move |hash| polled_store.has_stripe(hash))?;
+        let executor = Executor { store, completions, pending_reads };
         let (ordered_executor, receipt_pool) = (executor.clone(), ReadPool::new("receipt", RECEIPT_THREAD_COUNT)?);
         let (ordered_effects, receiver) = mpsc::channel();
         let thread = std::thread::Builder::new().name("apply".into());
@@ -95,6 +98,7 @@ fn run_ordered_effects(executor: &Executor, receipt_pool: &ReadPool, effects: mp
 struct Executor {
     store: Arc<RecordStore>,
     completions: CompletionSender,
+    pending_reads: PendingReads,
 }
 
 impl Executor {
@@ -105,19 +109,33 @@ impl Executor {
 
     /// Runs `effect`, reports its result to the state machine, and returns whether it succeeded.
     fn complete_effect(&self, epoch: Epoch, effect: StoreEffect) -> bool {
-        let deferral = match &effect {
-            StoreEffect::Answer { connection, request, .. } => {
-                Some(StoreEvent::ReadDeferred { connection: *connection, read_id: request.read_id })
+        let read = matches!(&effect, StoreEffect::Answer { .. }).then(|| effect.clone());
+        match (run_store_effect(&mut &*self.store, effect), read) {
+            (Err(StoreError::StripePending { hash }), Some(read)) => {
+                self.completions.send(Event::Archive(ArchiveEvent::StripeNeeded(hash)));
+                let executor = self.clone();
+                self.pending_reads.add_read(hash, move || executor.repeat_read(epoch, read));
+                true
             }
-            _ => None,
-        };
-        let result = match (run_store_effect(&mut &*self.store, effect), deferral) {
-            (Err(StoreError::StripePending { hash }), Some(deferral)) => {
+            (result, _) => self.report_result(epoch, result),
+        }
+    }
+
+    /// Runs `read` again, and has it refused if it still lacks a stripe.
+    fn repeat_read(&self, epoch: Epoch, read: StoreEffect) {
+        let StoreEffect::Answer { connection, ref request, .. } = read else { return };
+        let deferral = StoreEvent::ReadDeferred { connection, read_id: request.read_id };
+        let result = match run_store_effect(&mut &*self.store, read) {
+            Err(StoreError::StripePending { hash }) => {
                 self.completions.send(Event::Archive(ArchiveEvent::StripeNeeded(hash)));
                 Ok(deferral)
             }
-            (result, _) => result,
+            result => result,
         };
+        self.report_result(epoch, result);
+    }
+
+    fn report_result(&self, epoch: Epoch, result: Result<StoreEvent, StoreError>) -> bool {
         let is_success = result.is_ok();
         self.completions.send(match result {
             Ok(event) => Event::Store { epoch, event },

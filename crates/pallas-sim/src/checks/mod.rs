@@ -4,6 +4,7 @@ mod archive;
 pub(crate) mod erasure;
 mod history;
 mod overwrites;
+mod partial_copies;
 pub(crate) mod previous_release;
 mod register;
 mod space;
@@ -21,6 +22,7 @@ use self::archive::ArchiveMonitor;
 pub(crate) use self::archive::Holder;
 pub(crate) use self::history::{History, PendingRead};
 use self::overwrites::OverwriteMonitor;
+use self::partial_copies::PartialCopyMonitor;
 use self::register::RegisterMonitor;
 pub(crate) use self::register::has_voter_quorum;
 pub(crate) use self::space::SpaceMonitor;
@@ -39,6 +41,7 @@ pub(crate) struct Monitor {
     pub register: RegisterMonitor,
     pub tail: TailMonitor,
     pub archive: ArchiveMonitor,
+    pub partial_copies: PartialCopyMonitor,
 }
 
 impl Monitor {

@@ -26,6 +26,7 @@ impl Scenario<'_> {
         self.world.run_for(Duration::from_secs(2))?;
         let survivors =
             if self.world.environment.rng.random() { self.send_team_away()? } else { self.list_non_members() };
+        self.world.record_during_copy(crate::environment::Situation::FloodedDuringCopy);
         let destruction_probability = choose_value(&mut self.world.environment.rng, &[0.0, 0.5]);
         let others = Vec::from_iter((0..self.world.devices.len()).filter(|index| !survivors.contains(index)));
         for &index in &others {

@@ -10,6 +10,7 @@ mod backup;
 mod blocked_restore;
 mod erasure;
 mod forced_recovery;
+mod partial_copies;
 mod readiness;
 mod recoverability;
 mod space;
@@ -75,8 +76,10 @@ impl Scenario<'_> {
         self.heal_enough_devices()?;
         self.heal_all_devices()?;
         self.verify_erasures()?;
+        self.complete_copy()?;
         self.verify_readiness()?;
         self.world.has_workload = true;
+        self.start_partial_copy()?;
         let situation = if self.world.environment.settings.ends_with_flood {
             if self.world.environment.settings.has_backup {
                 self.recover_from_backup()?

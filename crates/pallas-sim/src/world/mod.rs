@@ -140,6 +140,7 @@ impl World {
             process.stall_monitor.check_status(&mut self.environment, &self.history, local_time, &process.machine);
         }
         self.run_due_upgrades();
+        self.set_restore_policy();
         self.discover_servers(TICK_INTERVAL);
         self.environment.schedule_action(TICK_INTERVAL, Action::Tick);
     }

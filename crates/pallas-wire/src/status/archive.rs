@@ -67,6 +67,11 @@ pub struct ArchiveStatus {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DeferredStatus {
     pub remaining_stripe_count: usize,
+    #[serde(default)]
+    pub remaining_bytes: u64,
+    /// `None` while some of them wait for devices, and until the rate of the copy has been measured.
+    #[serde(default)]
+    pub remaining_seconds: Option<u64>,
     /// The absent devices that some of them wait for, the most useful first.
     pub needed_devices: Vec<String>,
 }

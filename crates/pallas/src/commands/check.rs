@@ -7,9 +7,12 @@ use std::time::Duration;
 use bytesize::ByteSize;
 use clap::Args;
 use pallas_server::admin::AdminClient;
-use pallas_server_core::archive::status::{Advice, Coverage, DrillOutcome, DrillReport, ReadinessReport, Verdict};
+use pallas_server_core::archive::status::{
+    Advice, Coverage, DeferredStatus, DrillOutcome, DrillReport, ReadinessReport, Verdict,
+};
 use pallas_status::finding::Finding;
 use pallas_status::keys::describe_key_problems;
+use pallas_status::server::describe_remaining_copy;
 use serde::Serialize;
 
 /// The exit codes that Nagios-style monitoring expects.
@@ -35,6 +38,8 @@ struct CheckReport {
     readiness: ReadinessReport,
     /// The connected devices whose release is too old to save writes or supply fragments.
     refused_devices: Vec<Arc<str>>,
+    /// Present while the server's own copy is incomplete.
+    deferred_attachments: Option<DeferredStatus>,
     /// A rekey that is due, and the spares that cannot open the current key.
     key_problems: Vec<Finding>,
 }
@@ -49,7 +54,12 @@ impl CheckArguments {
             if readiness.verdict == Verdict::Ready && !(refused_devices.is_empty() && key_problems.is_empty()) {
                 readiness.verdict = Verdict::AtRisk;
             }
-            Ok(CheckReport { readiness, refused_devices, key_problems })
+            Ok(CheckReport {
+                readiness,
+                deferred_attachments: status.archive.deferred_attachments,
+                refused_devices,
+                key_problems,
+            })
         };
         self.run_request(fetch_report, print_readiness, |report| match report.readiness.verdict {
             Verdict::Ready => EXIT_OK,
@@ -84,7 +94,9 @@ impl CheckArguments {
     }
 }
 
-fn print_readiness(CheckReport { readiness: report, refused_devices, key_problems }: &CheckReport) {
+fn print_readiness(
+    CheckReport { readiness: report, deferred_attachments, refused_devices, key_problems }: &CheckReport,
+) {
     println!(
         "{}\n",
         match report.verdict {
@@ -122,6 +134,9 @@ fn print_readiness(CheckReport { readiness: report, refused_devices, key_problem
         println!("\nUpgrade these devices, which are too old to take part: {}.", refused_devices.join(", "));
     }
     key_problems.iter().for_each(|finding| println!("\n{} {}", finding.headline, finding.details.join(" ")));
+    if let Some(deferred) = deferred_attachments {
+        println!("\nKeep all devices on: the server lacks attachments. {}", describe_remaining_copy(deferred));
+    }
     if report.advises_records_policy() {
         println!(
             "\nWith `pallas site set restore-policy records`, a spare would serve about {} min sooner, and copy the \

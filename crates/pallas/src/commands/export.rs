@@ -1,5 +1,6 @@
 //! `pallas export`: writing the records or the history of a server or a backup to a file.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, BufWriter, Write};
 use std::path::PathBuf;
 
@@ -7,6 +8,7 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use pallas_codec::entry::WritePosition;
+use pallas_wire::attachment::AttachmentKey;
 use pallas_wire::collection::{ATTACHMENT_COLLECTION, CHUNK_COLLECTION, is_reserved_collection};
 use pallas_wire::query::ChangeFilter;
 
@@ -99,8 +101,9 @@ impl ExportCommand {
     fn write_export(&self, snapshot: &mut Snapshot, output: &mut dyn Write) -> Result<u64> {
         let format = self.format.or_else(|| Format::from_path(self.output.as_ref()?)).unwrap_or(Format::Ndjson);
         let mut scopes = snapshot.list_scopes(&self.collections)?;
+        let mut missing_chunks = BTreeMap::new();
         if !self.history {
-            scopes = snapshot.exclude_obsolete_chunks(scopes)?;
+            (scopes, missing_chunks) = snapshot.exclude_obsolete_chunks(scopes)?;
         }
         if format == Format::Csv && scopes.iter().any(|(collection, _)| collection == CHUNK_COLLECTION) {
             eprintln!("warning: a CSV export has no attachments; use --format ndjson to include them");
@@ -116,8 +119,15 @@ impl ExportCommand {
         } else {
             snapshot.visit_records(&scopes, |collection, record| {
                 progress.inc(1);
+                if collection == CHUNK_COLLECTION {
+                    missing_chunks.remove(&record.id);
+                }
                 Ok(ExportLine::from_record(collection, record).write_to(&mut output)?)
             })?;
+            let format_key = |key: AttachmentKey| format!("{:?} of {:?} in {:?}", key.name, key.id, key.collection);
+            for attachment in BTreeSet::from_iter(missing_chunks.into_values().map(format_key)) {
+                eprintln!("warning: the site has lost bytes of the attachment {attachment}, so the export lacks them");
+            }
         }
         output.flush()?;
         Ok(progress.position())

@@ -1,10 +1,10 @@
 //! Reads the records or the history of a site, as they were at one position.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use anyhow::{Result, bail, ensure};
 use pallas_codec::entry::{LogEntry, RecordKey, WritePosition};
-use pallas_wire::attachment::{Attachment, create_descriptor_prefix};
+use pallas_wire::attachment::{Attachment, AttachmentKey, create_descriptor_prefix};
 use pallas_wire::collection::{
     ATTACHMENT_COLLECTION, CHUNK_COLLECTION, ENROLMENT_COLLECTION, is_portable_collection, is_reserved_collection,
 };
@@ -81,13 +81,17 @@ impl Snapshot {
     }
 
     /// Replaces each scope of chunks by those of the current attachments. Chunks outlive their attachment.
-    pub fn exclude_obsolete_chunks(&mut self, scopes: Vec<Scope>) -> Result<Vec<Scope>> {
+    /// Also returns the attachment of each of those chunks, by the chunk's id.
+    pub fn exclude_obsolete_chunks(
+        &mut self,
+        scopes: Vec<Scope>,
+    ) -> Result<(Vec<Scope>, BTreeMap<String, AttachmentKey>)> {
         #[derive(serde::Deserialize)]
         struct Descriptor {
             collection: String,
             upload_id: String,
         }
-        let mut current_scopes = Vec::new();
+        let (mut current_scopes, mut chunk_owners) = (Vec::new(), BTreeMap::new());
         for (collection, prefix) in scopes {
             let mut prefixes = BTreeSet::new();
             if collection == CHUNK_COLLECTION {
@@ -95,6 +99,10 @@ impl Snapshot {
                     let descriptor = serde_json::from_slice::<Descriptor>(&record.value);
                     prefixes
                         .extend(descriptor.map(|current| format!("{}\0{}/", current.collection, current.upload_id)));
+                    if let Ok(attachment) = serde_json::from_slice::<Attachment>(&record.value) {
+                        chunk_owners
+                            .extend(super::list_chunk_keys(&attachment).map(|key| (key.id, attachment.key.clone())));
+                    }
                     Ok(())
                 })?;
             } else {
@@ -102,7 +110,7 @@ impl Snapshot {
             }
             current_scopes.extend(prefixes.into_iter().map(|prefix| (collection.clone(), prefix)));
         }
-        Ok(current_scopes)
+        Ok((current_scopes, chunk_owners))
     }
 
     /// Visits the records of each scope in id order.

@@ -31,10 +31,10 @@ with Site(FAST_SEAL) as site:
     writer.save_write("PUT", "patients/unsealed", {})
     site.run_command("restore", "force", order, *server)
     writer.save_write("PUT", "patients/later", {})
-    export = site.capture_command("export", *server).stdout
-    check_equal(
-        "missing records", [], [key for key in ("1", "sealed", "unsealed", "later") if f'"{key}"' not in export]
-    )
+    export = site.capture_command("export", *server)
+    check_equal("warnings of lost attachments", 1, export.stderr.count("has lost bytes of the attachment"))
+    missing_keys = [key for key in ("1", "sealed", "unsealed", "later") if f'"{key}"' not in export.stdout]
+    check_equal("missing records", [], missing_keys)
     arguments = ["backup", "--data-dir", str(spare.data_directory), "--output", str(site.root / "backup")]
 
     def get_backup_error() -> str | None:

@@ -35,19 +35,51 @@ fn get_restored_bytes(server: &Node) -> usize {
     server.get_status()["archive"]["restored_bytes"].as_u64().unwrap() as usize
 }
 
+/// Puts a directory in the place of each photo's stripe on the disk of `spare`, which therefore cannot complete them.
+fn obstruct_photo_stripes(primary: &Node, spare: &Node) -> Vec<PathBuf> {
+    let photos = measure_stripe_versions(primary).into_iter().filter(|&(_, size)| size > PHOTO_BYTES / 10);
+    let paths = photos.map(|((path, _), _)| spare.data_directory.join("stripes").join(path.file_name().unwrap()));
+    paths.inspect(|path| std::fs::create_dir_all(path).unwrap()).collect()
+}
+
 #[test]
 fn deferred_attachments_answer_restoring_while_records_are_served() {
+    check_partial_copy("full", "--defer-attachments");
+}
+
+#[test]
+fn an_unconfigured_spare_serves_records_once_the_photos_are_verified_in_place() {
+    check_partial_copy("records", "");
+}
+
+fn check_partial_copy(policy: &str, spare_arguments: &str) {
     let (mut site, mut primary, devices) = Site::start(7);
     save_photos(&primary, &devices[0], 0..6);
-    kill_and_wait_for_heartbeat_timeout(&mut primary);
-    let mut spare = site.create_server("spare", "--seal-interval 1s --defer-attachments");
+    site.run_command(&format!("site set restore-policy {policy} --data-dir primary"));
+    wait_until("the photos have digests", || primary.get_status()["archive"]["undigested_bytes"] == 0);
+    primary.kill();
+    // A first start creates the data directory.
+    devices.iter().for_each(Node::pause);
+    let mut spare = site.create_server("spare", &format!("--seal-interval 1s {spare_arguments}"));
+    spare.start();
+    spare.wait_for_state("electing");
+    kill_and_wait_for_heartbeat_timeout(&mut spare);
+    let obstructions = obstruct_photo_stripes(&primary, &spare);
+    devices.iter().for_each(Node::resume);
     spare.start();
 
-    assert!(get_restored_bytes(&spare) < PHOTO_BYTES / 10);
+    // Under `records`, a spare starts to pull the photos while a device is late.
+    assert!(get_restored_bytes(&spare) < PHOTO_BYTES / 10 || policy == "records");
     assert_eq!(devices[1].read_confirmed("patients/5"), json!({"number": 5}));
 
     let (code, body) = devices[1].send_get(&format!("/v1/records/{}", format_photo_key(5)));
     assert_eq!((code, &body["error"]), (503, &json!("restoring")));
+    spare.wait_for_page_text("Keep all phones and tablets on");
+    site.assert_command_fails("export --data-dir spare --output export", "is not restored yet");
+    site.assert_command_fails("drill --data-dir spare", "still restoring attachments");
+    site.assert_command_fails("backup --data-dir spare --output backup", "attachments");
+
+    obstructions.iter().for_each(|path| std::fs::remove_dir(path).unwrap());
     assert!(devices[1].read_attachment(&format_photo_key(5)) == Some(generate_photo(PHOTO_BYTES, 5)));
 
     save_photos(&spare, &devices[0], 6..8);

@@ -25,6 +25,9 @@ use crate::archive::manifest::Manifest;
 const PAGE_TIMEOUT: Duration = Duration::from_secs(60);
 /// Repair waits at most this long for the first audits after a forced recovery.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(30);
+/// An audit reads this multiple of `slice_stripe_count` at once, because it only compares holder ids.
+const SLICE_MULTIPLE: usize = 4;
+const SLICE_INTERVAL: Duration = Duration::from_millis(2);
 /// The first pass of an epoch is this much faster, so that a server that is off at night completes one every day.
 const FIRST_PASS_SPEEDUP: u32 = 4;
 
@@ -44,8 +47,10 @@ pub(super) struct Inventory {
 
 struct Audit {
     holder: HolderId,
-    /// The fragments that were listed before the audit began and that no page has shown yet.
+    /// The fragments that were listed before the first page was requested, and that no page has shown yet.
     unseen: BTreeSet<FragmentId>,
+    /// While `unseen` is being collected: the first stripe of the next slice, and when that is due.
+    next_slice: Option<(Hash, Instant)>,
     /// False while the holder awaits the repair that replaces its unlisted fragments.
     may_delete: bool,
     page_start: FragmentId,
@@ -165,8 +170,31 @@ impl Auditor {
             self.audited_at.insert(holder, context.now);
             let may_delete = !arrivals.is_awaiting_repair(context.state.space, holder);
             self.suspects.extend((!may_delete).then_some(holder));
-            let (unseen, page_start) = (manifest.iter_fragments_of(holder).collect(), FragmentId::default());
-            self.request_page(context, Audit { holder, unseen, may_delete, page_start, expires_at: context.now });
+            self.current = Some(Audit {
+                holder,
+                unseen: BTreeSet::new(),
+                next_slice: Some((Hash::default(), context.now)),
+                may_delete,
+                page_start: FragmentId::default(),
+                expires_at: context.now + PAGE_TIMEOUT,
+            });
+        }
+        self.collect_listed_fragments(context, manifest);
+    }
+
+    /// Reads the next slice of `manifest`, and requests the holder's first page after the last.
+    fn collect_listed_fragments(&mut self, context: &mut Context, manifest: &Manifest) {
+        let Some(audit) = &mut self.current else { return };
+        let Some((start, _)) = audit.next_slice.filter(|&(_, time)| context.is_due(time)) else { return };
+        let mut stripes = manifest.iter_stripes_from(start);
+        for stripe in stripes.by_ref().take(SLICE_MULTIPLE * context.config.slice_stripe_count) {
+            let locations = stripe.locations.iter().filter(|location| location.holder == audit.holder);
+            audit.unseen.extend(locations.map(|location| stripe.get_fragment_id(location.index)));
+        }
+        audit.next_slice = stripes.next().map(|stripe| (stripe.hash(), context.now + SLICE_INTERVAL));
+        match self.current.take_if(|audit| audit.next_slice.is_none()) {
+            Some(audit) => self.request_page(context, audit),
+            None => context.schedule_timer(context.now + SLICE_INTERVAL),
         }
     }
 
@@ -211,10 +239,9 @@ impl Auditor {
         page: Inventory,
     ) -> Vec<Edit> {
         let holder = page.holder;
-        let Some(mut audit) = self.current.take_if(|audit| audit.holder == holder && audit.page_start == page.start)
-        else {
-            return Vec::new();
-        };
+        let is_requested =
+            |audit: &mut Audit| audit.holder == holder && audit.next_slice.is_none() && audit.page_start == page.start;
+        let Some(mut audit) = self.current.take_if(is_requested) else { return Vec::new() };
         let (mut unlisted, mut guard) = (Vec::new(), DeletionGuard::new(manifest, is_local));
         for (id, stamp) in page.fragments {
             audit.unseen.remove(&id);

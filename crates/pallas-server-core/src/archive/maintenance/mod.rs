@@ -6,6 +6,7 @@ mod arrivals;
 mod attachment_scan;
 mod audit;
 mod content;
+mod copy_queue;
 mod disk_failures;
 mod drill;
 mod edit;
@@ -117,6 +118,9 @@ impl Maintenance {
         }
         context.state.ledger.stored_bytes = restore.manifest.sum_stored_bytes(&restore.manifest.segments);
         context.state.drained_at = context.now + context.config.drain_period;
+        let is_copy_incomplete = !restore.remote_stripes.is_empty();
+        let stripe_states =
+            StripeStates::new(context, &restore.manifest, restore.remote_stripes, &restore.local.stripes);
         Self {
             epoch,
             root,
@@ -127,8 +131,8 @@ impl Maintenance {
             arrivals: Arrivals::new(context),
             auditor,
             local_files: LocalFiles::new(context),
-            is_copy_incomplete: !restore.remote_stripes.is_empty(),
-            stripe_states: StripeStates::new(context, restore.remote_stripes, restore.local.stripes),
+            is_copy_incomplete,
+            stripe_states,
             disk_failures: DiskFailures::default(),
             presence_loader: unread_page.map(|hash| PresenceLoader::start(context, hash)),
             content: ContentPlacer::default(),
@@ -459,10 +463,14 @@ impl Maintenance {
         if self.rewriter.has_unsettled_markers() {
             let stripes = previous.iter_all_segments().flat_map(|segment| &segment.stripes);
             self.garbage.expedite_deletions(&stripes.copied().collect());
+            self.local_files.request_cleanup();
             if previous.staged_segments != self.manifest.staged_segments {
                 self.next_scan_at = context.now;
             }
         }
+        let changed = previous.iter_changed_stripes(&self.manifest);
+        let unlisted = changed.filter(|stripe| self.manifest.get_stripe(stripe.hash()).is_none());
+        self.local_files.add_unlisted_bytes(unlisted.map(|stripe| u64::from(stripe.content.size)).sum());
         self.local_files.on_manifest_changed(previous.list_segments() != self.manifest.list_segments());
         self.stripe_states.on_manifest_changed(context, &self.manifest);
         self.merger.is_check_due = true;
@@ -471,6 +479,10 @@ impl Maintenance {
     pub fn run_due_work(&mut self, context: &mut Context) {
         self.readiness.answer_finished_check(context, &self.manifest, &mut self.auditor);
         self.stripe_states.run_due_work(context, &self.manifest);
+        if std::mem::take(&mut self.stripe_states.has_unlisted_file) {
+            self.local_files.request_cleanup();
+        }
+        self.local_files.scrub_next_stripe(context, &self.manifest, self.stripe_states.create_local_filter());
         if self.stripe_states.count_remote_stripes() == 0 {
             if std::mem::take(&mut self.is_copy_incomplete) {
                 tracing::info!("restored the attachments");
@@ -669,7 +681,12 @@ impl Maintenance {
             self.next_scan_at = self.next_scan_at.min(context.now + context.config.retry_delay);
         }
         if self.publisher.is_idle() && !self.jobs.has_unfinished(JobKind::Repair) {
-            self.publisher.queue_edits(None, page_upgrade::plan_page_upgrades(context, &self.manifest, is_local));
+            let edits = page_upgrade::plan_page_upgrades(context, &self.manifest, is_local);
+            if !edits.is_empty() {
+                // One publication computes only a part of the digests.
+                self.next_scan_at = self.next_scan_at.min(context.now + context.config.retry_delay);
+            }
+            self.publisher.queue_edits(None, edits);
         }
         if context.presence.has_changed_snapshot() {
             self.publisher.request_publication();
@@ -681,7 +698,7 @@ impl Maintenance {
         ArchiveStatus {
             is_importing: self.is_holding_admission(),
             seal_failure: self.sealer.get_failure(now),
-            deferred_attachments: self.stripe_states.get_status(fetcher, presence),
+            deferred_attachments: self.stripe_states.get_status(now, fetcher, presence),
             readiness: self.readiness.last_report.clone(),
             jobs: self.jobs.iter_statuses().chain(self.drills.get_job_status()).collect(),
             traffic: self.jobs.placer.sent_bytes.clone(),

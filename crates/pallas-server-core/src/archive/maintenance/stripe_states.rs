@@ -1,11 +1,15 @@
 //! Which listed stripes a serving server's disk has. The others are fetched from the devices.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
 use pallas_codec::hash::Hash;
+use pallas_wire::attachment::ATTACHMENT_CHUNK_BYTES;
 use pallas_wire::simulation::RareState;
+use pallas_wire::stripe::StripeContent;
 use pallas_wire::time::Instant;
 
+use super::copy_queue::{CopyQueue, Rank, SLICE_INTERVAL};
 use crate::archive::context::Context;
 use crate::archive::coverage::{Shortfall, name_needed_devices};
 use crate::archive::effect::{JobId, Work, WorkError, WorkOutput, Workspace};
@@ -14,8 +18,10 @@ use crate::archive::pull::{FetchReason, Priority, StripeFetcher};
 use crate::archive::status::DeferredStatus;
 use crate::membership::presence::Presence;
 
-/// Few enough that a stripe which a read needs does not wait long for the disk or the link.
-const MAX_ACTIVE_STRIPES: usize = 16;
+/// The limits on the stripes that are fetched at once. With fewer, a holder has too few fragments to fill a turn. With
+/// more, a stripe that has become weak waits longer.
+const MAX_ACTIVE_STRIPES: usize = 256;
+const MAX_ACTIVE_BYTES: u64 = 32 << 20;
 
 /// The chunks of an attachment are listed one after another, and are read in that order.
 const READ_AHEAD_STRIPES: usize = 8;
@@ -26,6 +32,7 @@ pub(in crate::archive) enum StripeState {
     /// `index` is its rank in the order of the manifest.
     Remote {
         index: usize,
+        size: u32,
     },
     Local,
     /// It was local, but its file is missing or fails its hash.
@@ -36,26 +43,44 @@ pub(in crate::archive) struct StripeStates {
     pub job: JobId,
     /// The stripes that are not [`StripeState::Local`].
     states: BTreeMap<Hash, StripeState>,
-    /// The remote stripes that are not started, by their index.
-    queued: BTreeMap<usize, Hash>,
+    /// The remote stripes that are not started.
+    queued: CopyQueue,
     /// The remote stripes that are being fetched or ingested.
     active: BTreeSet<Hash>,
-    /// The stripes of which the disk had a file when the restore began, unless they have been started.
-    unverified_files: BTreeSet<Hash>,
+    remote_bytes: u64,
+    /// When the first transfer of the copy began, and the bytes that were remote then.
+    copy_start: Option<(Instant, u64)>,
+    /// Whether the driver has written a stripe that is no longer listed.
+    pub has_unlisted_file: bool,
     retry_at: Instant,
 }
 
 impl StripeStates {
-    /// `remote_stripes` is in the order of the manifest.
-    pub fn new(context: &mut Context, remote_stripes: Vec<Hash>, mut unverified_files: BTreeSet<Hash>) -> Self {
-        let indexes: BTreeMap<Hash, usize> = remote_stripes.into_iter().zip(0..).collect();
-        unverified_files.retain(|hash| indexes.contains_key(hash));
+    /// `remote_stripes` is in the order of `manifest`. The disk had a file of each of `unverified_files`.
+    pub fn new(
+        context: &mut Context,
+        manifest: &Manifest,
+        remote_stripes: Vec<Hash>,
+        unverified_files: &BTreeSet<Hash>,
+    ) -> Self {
+        let (mut states, mut queued, mut remote_bytes) = (BTreeMap::new(), CopyQueue::default(), 0);
+        for (index, stripe) in remote_stripes.into_iter().filter_map(|hash| manifest.get_stripe(hash)).enumerate() {
+            let StripeContent { hash, size } = stripe.content;
+            if let Entry::Vacant(entry) = states.entry(hash) {
+                entry.insert(StripeState::Remote { index, size });
+                let rank = if unverified_files.contains(&hash) { Rank::OnDisk } else { Rank::Unmeasured };
+                queued.insert_stripe(index, hash, rank);
+                remote_bytes += u64::from(size);
+            }
+        }
         Self {
             job: start_fetch(context),
-            states: indexes.iter().map(|(&hash, &index)| (hash, StripeState::Remote { index })).collect(),
-            queued: indexes.into_iter().map(|(hash, index)| (index, hash)).collect(),
+            states,
+            queued,
             active: BTreeSet::new(),
-            unverified_files,
+            remote_bytes,
+            copy_start: None,
+            has_unlisted_file: false,
             retry_at: context.now,
         }
     }
@@ -71,17 +96,29 @@ impl StripeStates {
     }
 
     pub fn count_remote_stripes(&self) -> usize {
-        self.queued.len() + self.active.len()
+        self.queued.count_stripes() + self.active.len()
     }
 
     /// Fetches the stripe `hash`, which some work could not read from the disk.
     pub fn on_stripe_needed(&mut self, context: &mut Context, manifest: &Manifest, hash: Hash) {
         match self.get_state(hash) {
-            StripeState::Remote { index } => {
+            StripeState::Remote { index, .. } => {
                 context.state.fetcher.set_priority(self.job, hash, Priority::ranked(FetchReason::Read, 0));
-                let next_stripes = self.queued.extract_if(index..index + READ_AHEAD_STRIPES, |_, _| true);
-                for (next_index, hash) in Vec::from_iter(next_stripes) {
-                    self.start_stripe(context, manifest, hash, Priority::ranked(FetchReason::Read, next_index - index));
+                // Stripes that precede the next reader's would delay it, so only those of the same attachment follow.
+                let is_partial_chunk = |&hash: &Hash| {
+                    manifest
+                        .get_stripe(hash)
+                        .is_none_or(|stripe| (stripe.content.size as usize) < ATTACHMENT_CHUNK_BYTES)
+                };
+                let mut previous = hash;
+                for next_index in index..index + READ_AHEAD_STRIPES {
+                    if next_index > index && is_partial_chunk(&previous) {
+                        break;
+                    }
+                    let Some((hash, rank)) = self.queued.take_stripe(next_index) else { continue };
+                    let priority = Priority::ranked(FetchReason::Read, next_index - index);
+                    self.start_stripe(context, manifest, hash, rank, priority);
+                    previous = hash;
                 }
             }
             StripeState::Local => {
@@ -97,19 +134,25 @@ impl StripeStates {
     }
 
     pub fn on_manifest_changed(&mut self, context: &mut Context, manifest: &Manifest) {
-        let unlisted = context.state.fetcher.refresh_blocked_stripes(self.job, manifest);
+        let erased = self.active.iter().copied().filter(|&hash| manifest.get_stripe(hash).is_none()).collect();
+        let mut unlisted = context.state.fetcher.withdraw_stripes(self.job, &erased);
+        unlisted.extend(context.state.fetcher.refresh_blocked_stripes(self.job, manifest));
         unlisted.into_iter().for_each(|hash| self.finish_stripe(hash));
     }
 
     pub fn on_finished(&mut self, context: &mut Context, manifest: &Manifest, result: Result<WorkOutput, WorkError>) {
         match result {
+            Ok(WorkOutput::Decoded(hash) | WorkOutput::Verified(hash)) if manifest.get_stripe(hash).is_none() => {
+                self.has_unlisted_file = true;
+                self.finish_stripe(hash);
+            }
             Ok(WorkOutput::Decoded(hash)) if self.active.contains(&hash) => {
                 context.start_work(self.job, Workspace::Live, Work::IngestStripe(hash));
             }
             Ok(WorkOutput::Decoded(hash) | WorkOutput::Verified(hash)) => self.finish_stripe(hash),
             Ok(_) => {}
             Err(WorkError::Damaged(hash)) if self.active.contains(&hash) => {
-                self.start_stripe(context, manifest, hash, Priority::unranked(FetchReason::Copy));
+                self.start_stripe(context, manifest, hash, Rank::Unmeasured, Priority::unranked(FetchReason::Copy));
             }
             Err(error) => {
                 context.record_error("fetching a stripe", error);
@@ -121,8 +164,8 @@ impl StripeStates {
     /// An error names no stripe, so the active ones start again under a new job. A scrub finds the damaged ones again.
     fn restart_fetch(&mut self, context: &mut Context) {
         for hash in std::mem::take(&mut self.active) {
-            if let StripeState::Remote { index } = self.get_state(hash) {
-                self.queued.insert(index, hash);
+            if let StripeState::Remote { index, .. } = self.get_state(hash) {
+                self.queued.insert_stripe(index, hash, Rank::Unmeasured);
             }
         }
         self.states.retain(|_, state| *state != StripeState::Damaged);
@@ -133,29 +176,64 @@ impl StripeStates {
 
     /// Starts the next remote stripes.
     pub fn run_due_work(&mut self, context: &mut Context, manifest: &Manifest) {
+        self.queued.measure_slice_if_due(context, manifest).into_iter().for_each(|hash| self.finish_stripe(hash));
         // Stripes that wait for absent devices must not hold up the others.
-        let max_active_count = MAX_ACTIVE_STRIPES + context.state.fetcher.get_fetch(self.job).blocked_count();
-        while self.active.len() < max_active_count
-            && let Some((_, hash)) = self.queued.first_key_value()
-            && context.is_due(self.retry_at)
-            && (self.unverified_files.contains(hash) || context.is_due(context.state.drained_at))
-            && let Some((_, hash)) = self.queued.pop_first()
-        {
-            self.start_stripe(context, manifest, hash, Priority::unranked(FetchReason::Copy));
+        let blocked_count = context.state.fetcher.get_fetch(self.job).blocked_count();
+        let mean_bytes = self.remote_bytes.div_ceil(self.count_remote_stripes().max(1) as u64).max(1);
+        let max_active_count = MAX_ACTIVE_STRIPES.min(MAX_ACTIVE_BYTES.div_ceil(mean_bytes) as usize) + blocked_count;
+        // The fetcher sorts its blocked stripes whenever a device connects, so it gets only some of the unreachable ones.
+        let takes_unreachable = blocked_count < context.config.slice_stripe_count;
+        for _ in 0..MAX_ACTIVE_STRIPES {
+            let Some((index, hash, rank)) = self.queued.get_first_stripe() else { return };
+            if self.active.len() >= max_active_count
+                || rank == Rank::Unreachable && !takes_unreachable
+                || !context.is_due(self.retry_at)
+                || rank != Rank::OnDisk && !context.is_due(context.state.drained_at)
+            {
+                return;
+            }
+            let stripe = manifest.get_stripe(hash).filter(|_| rank != Rank::OnDisk && !takes_unreachable);
+            if stripe.is_some_and(|stripe| Rank::measure(context, stripe) == Rank::Unreachable) {
+                self.queued.insert_stripe(index, hash, Rank::Unreachable);
+                continue;
+            }
+            self.copy_start = self.copy_start.or((rank != Rank::OnDisk).then_some((context.now, self.remote_bytes)));
+            self.queued.take_stripe(index);
+            self.start_stripe(context, manifest, hash, rank, Priority::unranked(FetchReason::Copy));
         }
+        context.schedule_timer(context.now + SLICE_INTERVAL);
     }
 
     /// Lists the remote stripes that the online devices cannot complete, once no other is left.
-    pub fn list_blocked_hashes(&self, fetcher: &StripeFetcher, presence: &Presence) -> BTreeSet<Hash> {
-        let blocked = BTreeSet::from_iter(self.list_remote_shortfalls(fetcher, presence).into_keys());
+    pub fn list_blocked_hashes(
+        &self,
+        manifest: &Manifest,
+        fetcher: &StripeFetcher,
+        presence: &Presence,
+    ) -> BTreeSet<Hash> {
+        let mut blocked = BTreeSet::from_iter(self.list_remote_shortfalls(fetcher, presence).into_keys());
+        blocked.extend(self.queued.iter_hashes().take_while(|&hash| {
+            manifest
+                .get_stripe(hash)
+                .is_some_and(|stripe| stripe.compute_margin(|holder| presence.is_online(holder)) < 0)
+        }));
         if blocked.len() == self.count_remote_stripes() { blocked } else { BTreeSet::new() }
     }
 
     /// Returns `None` once no stripe is remote.
-    pub fn get_status(&self, fetcher: &StripeFetcher, presence: &Presence) -> Option<DeferredStatus> {
+    pub fn get_status(&self, now: Instant, fetcher: &StripeFetcher, presence: &Presence) -> Option<DeferredStatus> {
         let remaining_stripe_count = Some(self.count_remote_stripes()).filter(|&count| count > 0)?;
         let shortfalls = Vec::from_iter(self.list_remote_shortfalls(fetcher, presence).into_values());
-        Some(DeferredStatus { remaining_stripe_count, needed_devices: name_needed_devices(presence, &shortfalls) })
+        let estimate_seconds = |(start_time, start_bytes): (Instant, u64)| {
+            let copied_bytes = Some(start_bytes - self.remote_bytes).filter(|&bytes| bytes >= MAX_ACTIVE_BYTES)?;
+            Some(((now - start_time).as_secs_f64() * self.remote_bytes as f64 / copied_bytes as f64).ceil() as u64)
+        };
+        Some(DeferredStatus {
+            remaining_stripe_count,
+            remaining_bytes: self.remote_bytes,
+            remaining_seconds: self.copy_start.filter(|_| shortfalls.is_empty()).and_then(estimate_seconds),
+            needed_devices: name_needed_devices(presence, &shortfalls),
+        })
     }
 
     fn list_remote_shortfalls(&self, fetcher: &StripeFetcher, presence: &Presence) -> BTreeMap<Hash, Shortfall> {
@@ -164,11 +242,11 @@ impl StripeStates {
         shortfalls
     }
 
-    fn start_stripe(&mut self, context: &mut Context, manifest: &Manifest, hash: Hash, priority: Priority) {
+    fn start_stripe(&mut self, context: &mut Context, manifest: &Manifest, hash: Hash, rank: Rank, priority: Priority) {
         // An erasure may have removed it.
         let Some(stripe) = manifest.get_stripe(hash) else { return self.finish_stripe(hash) };
         self.active.insert(hash);
-        if self.unverified_files.remove(&hash) {
+        if rank == Rank::OnDisk {
             context.start_work(self.job, Workspace::Live, Work::IngestStripe(hash));
         } else {
             context.state.fetcher.add_stripe(self.job, stripe.clone(), Vec::new(), priority);
@@ -177,7 +255,9 @@ impl StripeStates {
 
     fn finish_stripe(&mut self, hash: Hash) {
         self.active.remove(&hash);
-        self.states.remove(&hash);
+        if let Some(StripeState::Remote { size, .. }) = self.states.remove(&hash) {
+            self.remote_bytes -= u64::from(size);
+        }
     }
 }
 

@@ -231,6 +231,10 @@ impl Manifest {
         self.stripes.values()
     }
 
+    pub(super) fn iter_stripes_from(&self, start: Hash) -> impl Iterator<Item = &Arc<Stripe>> {
+        self.stripes.range(start..).map(|(_, stripe)| stripe)
+    }
+
     /// Iterates over the stripes from the hash after `previous`, and then over the others.
     pub(super) fn iter_stripes_after(&self, previous: Hash) -> impl Iterator<Item = &Arc<Stripe>> {
         let later = self.stripes.range((Bound::Excluded(previous), Bound::Unbounded));
@@ -304,14 +308,6 @@ impl Manifest {
         self.get_stripe(id.stripe).is_some_and(|stripe| {
             stripe.data_count == id.data_count
                 && stripe.locations.contains(&FragmentLocation { holder, index: id.index })
-        })
-    }
-
-    /// Iterates over the listed fragments of `holder`.
-    pub fn iter_fragments_of(&self, holder: HolderId) -> impl Iterator<Item = FragmentId> {
-        self.iter_stripes().flat_map(move |stripe| {
-            let locations = stripe.locations.iter().filter(move |location| location.holder == holder);
-            locations.map(|location| stripe.get_fragment_id(location.index))
         })
     }
 

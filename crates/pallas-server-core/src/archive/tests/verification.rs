@@ -162,3 +162,91 @@ fn attachments_of_level_4_are_pulled_first_until_they_have_digests() {
     site.rebuild_from_devices();
     assert_eq!(list_local_attachments(&site), []);
 }
+
+/// Returns a spare that serves without any attachment, and has not begun to copy them.
+fn start_partial_copy(config: ArchiveConfig) -> Site {
+    let mut site = start_site();
+    site.config = config;
+    site.rebuild_from_devices();
+    assert_eq!(list_local_attachments(&site), []);
+    site
+}
+
+#[test]
+fn the_copy_starts_with_the_attachments_whose_holders_have_left() {
+    let mut site = Site::start_with(create_config(), DEVICE_COUNT, 100_000_000);
+    site.live.attachment_interval = Some(1);
+    site.config.repair_airtime_share = 1e-9;
+    site.seal_stripes(8);
+    let older_attachments = list_attachments(&site);
+    // Only the newer attachments depend on the devices that leave.
+    site.add_devices(DEVICE_COUNT, 100_000_000);
+    site.disconnect(0..3);
+    site.is_failing = |work| matches!(work, Work::BuildSegment { positions, .. } if positions.start().0 == 1);
+    site.seal_stripes(1);
+    site.connect(0..3);
+    set_policy(&mut site, RestorePolicy::Records);
+    site.rebuild_from_devices();
+
+    site.disconnect(DEVICE_COUNT..2 * DEVICE_COUNT);
+    site.run_until(|site| list_local_attachments(site).len() >= 256);
+
+    let (local, all) = (list_local_attachments(&site), list_attachments(&site));
+    assert!(older_attachments.len() > 300 && all.len() > older_attachments.len() + 30);
+    assert!(all.iter().filter(|hash| !older_attachments.contains(hash)).all(|hash| local.contains(hash)));
+}
+
+#[test]
+fn a_copy_without_holders_names_them_and_continues_when_they_return() {
+    let mut site = start_partial_copy(ArchiveConfig { slice_stripe_count: 4, ..create_config() });
+    let attachment_bytes = site.manifest().sum_attachment_bytes(&site.manifest().segments);
+
+    site.disconnect(0..DEVICE_COUNT);
+    site.run_for(2 * MINUTE);
+
+    let status = site.get_status().deferred_attachments.unwrap();
+    assert_eq!((status.remaining_bytes, status.remaining_seconds), (attachment_bytes, None));
+    assert_eq!(
+        Vec::from_iter(site.archive.list_blocked_attachments(&site.presence).hashes).len(),
+        list_attachments(&site).len()
+    );
+    site.connect_by_name(&status.needed_devices);
+    site.run_until(|site| site.archive.has_all_stripes());
+}
+
+#[test]
+fn a_second_spare_verifies_the_attachments_of_a_partial_copy_again_after_merges() {
+    let mut site = start_partial_copy(ArchiveConfig { max_page_stripes: 8, ..create_config() });
+    site.is_failing = |work| matches!(work, Work::CollectFragments { .. });
+    let (attachments, positions) = (list_attachments(&site), site.manifest().segments[0].positions.clone());
+    while site.manifest().segments[0].positions == positions {
+        site.seal_stripes(3);
+        site.run_for(MINUTE);
+    }
+    assert!(attachments.iter().all(|hash| !site.live.files.stripes.contains_key(hash)));
+    site.is_failing = |_| false;
+    site.disconnect(0..2);
+
+    site.rebuild_from_devices();
+
+    assert_eq!(list_local_attachments(&site), []);
+    site.run_until(|site| site.archive.has_all_stripes());
+    assert!(attachments.iter().all(|hash| site.live.files.stripes.contains_key(hash)));
+}
+
+#[test]
+fn a_rebuild_that_frees_a_full_disk_keeps_its_attachments() {
+    let mut site = Site::start(DEVICE_COUNT);
+    site.live.attachment_interval = Some(5);
+    site.seal_stripes(5);
+    set_policy(&mut site, RestorePolicy::Records);
+    let attachments = list_attachments(&site);
+    let mut files = site.live.files.clone();
+    files.stripes.insert(DISK_FILLING_STRIPE, Default::default());
+
+    site.start_server(files);
+    site.finish_restore();
+
+    assert!(!site.live.files.stripes.contains_key(&DISK_FILLING_STRIPE));
+    assert_eq!(list_local_attachments(&site), attachments);
+}

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use pallas_codec::hash::Hash;
 use pallas_wire::holder_message::StripePrefixes;
 use pallas_wire::quorum::FAULT_BOUND;
+use pallas_wire::simulation::Mutation;
 use pallas_wire::stripe::{HolderId, Stripe};
 
 use crate::archive::manifest::{HolderDigests, Manifest};
@@ -165,7 +166,9 @@ impl PageVerification {
         let share = self.shares.get_mut(&holder).expect("`holder` has fragments in the page");
         share.state = match digest {
             None => ShareState::Unrequested,
-            Some(digest) if digest == share.expected_digest => ShareState::Matching,
+            Some(digest) if digest == share.expected_digest || Mutation::TrustAnyDigest.is_enabled() => {
+                ShareState::Matching
+            }
             Some(_) => ShareState::Mismatching,
         };
         share.state

@@ -317,6 +317,7 @@ impl World {
         {
             self.monitor.register.check_accepted_value(&mut self.environment, value);
         }
+        self.monitor.partial_copies.observe_device_message(self.devices[index].as_holder(), message);
         let previous_root = self.monitor.get_committed_root();
         self.monitor.observe_device_message(&mut self.environment, self.devices[index].member, message);
         if self.monitor.get_committed_root() != previous_root {

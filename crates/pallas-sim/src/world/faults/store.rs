@@ -81,6 +81,7 @@ impl World {
     }
 
     fn mark_damaged(&mut self, index: usize) {
+        self.record_during_copy(crate::environment::Situation::StoreDamagedDuringCopy);
         let member = self.devices[index].member;
         self.monitor.tail.degrade_fragments(member, FragmentState::MaybeDamaged);
         self.monitor.archive.damaged_keys.insert(member.device_key);

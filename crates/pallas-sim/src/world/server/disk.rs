@@ -193,6 +193,7 @@ impl Workers {
 
 impl World {
     pub(super) fn queue_disk_effect(&mut self, index: usize, effect: Effect) {
+        let copy_latency = self.draw_copy_latency(index, &effect);
         let (node, environment) = (&mut self.servers[index], &mut self.environment);
         let Some(process) = &mut node.process else { return };
         if let Effect::Archive(ArchiveEffect::Run { job, .. }) = effect {
@@ -206,7 +207,8 @@ impl World {
         if let Effect::AppendBatch { position, hash, ref ciphertext } = effect {
             node.disk.batches.push(StoredBatch { position, hash, ciphertext: ciphertext.clone(), is_synced: false });
         }
-        let mut end_time = environment.now + environment.draw_latency(environment.settings.max_disk_latency);
+        let mut end_time =
+            environment.now + copy_latency + environment.draw_latency(environment.settings.max_disk_latency);
         if matches!(effect, Effect::Archive(ArchiveEffect::Run { work: Work::RetainStripes(_), .. })) {
             // It asks the batch log's thread for the stripes of the stored values.
             end_time = end_time.max(process.workers.queue_end_times[Queue::BatchLog as usize]);

@@ -3,6 +3,7 @@
 mod administration;
 mod backup;
 mod disk;
+mod partial_copies;
 
 use std::time::Duration;
 
@@ -49,6 +50,8 @@ pub(crate) struct ServerProcess {
     space_monitor: SpaceMonitor,
     /// The reply to the last `CheckReadiness`.
     pub readiness: Option<ReadinessReport>,
+    /// The last epoch in which the operator has set the restore policy.
+    policy_epoch: Option<pallas_wire::ids::Epoch>,
     /// The fault of a phase that the server has entered, and the number of effects before it strikes.
     pending_fault: Option<((Phase, Fault), u32)>,
 }
@@ -108,6 +111,7 @@ impl World {
             stall_monitor: StallMonitor::default(),
             space_monitor: SpaceMonitor::default(),
             readiness: None,
+            policy_epoch: None,
             pending_fault: None,
         });
         self.pass_server_event(index, Event::Timer);
@@ -115,6 +119,9 @@ impl World {
 
     /// Cuts the server's power. It stays stopped until it gets a start time.
     pub fn crash_server(&mut self, index: usize) {
+        if self.servers[index].has_partial_copy() {
+            self.environment.record_situation(crate::environment::Situation::ServerDiedDuringCopy);
+        }
         let node = &mut self.servers[index];
         node.start_time = None;
         if node.process.take().is_some() {
@@ -208,6 +215,7 @@ impl World {
 
     fn start_effect(&mut self, index: usize, mut effect: Effect) {
         self.monitor.observe_effect(&mut self.environment, &self.history, &effect);
+        self.check_partial_copy(index, &effect);
         if let Some(process) = &mut self.servers[index].process {
             process.stall_monitor.observe_effect(&effect);
             process.space_monitor.observe_effect(&effect);

@@ -1,0 +1,95 @@
+//! The order in which a serving server copies the stripes that it lacks: the weakest first.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use pallas_codec::hash::Hash;
+use pallas_wire::stripe::Stripe;
+use pallas_wire::time::Instant;
+
+use crate::archive::context::Context;
+use crate::archive::manifest::Manifest;
+use crate::membership::presence::DeviceRecord;
+
+pub(super) const SLICE_INTERVAL: Duration = Duration::from_millis(100);
+
+/// The lower of two is copied first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Rank {
+    /// The disk has an unverified file of it, so it probably needs no transfer.
+    OnDisk,
+    /// How many of its connected and confirmed holders can leave.
+    Margin(i32),
+    Unmeasured,
+    /// The connected devices have too few of its fragments.
+    Unreachable,
+}
+
+impl Rank {
+    pub fn measure(context: &Context, stripe: &Stripe) -> Self {
+        let margin = stripe.compute_margin(|holder| {
+            context.presence.get_device(holder).is_some_and(DeviceRecord::is_eligible)
+                && context.state.confirmations.is_confirmed(holder)
+        });
+        let is_reachable = margin >= 0 || stripe.compute_margin(|holder| context.presence.is_online(holder)) >= 0;
+        if is_reachable { Self::Margin(margin) } else { Self::Unreachable }
+    }
+}
+
+/// Each stripe has an index, its position in the manifest.
+#[derive(Default)]
+pub(super) struct CopyQueue {
+    stripes: BTreeMap<usize, (Hash, Rank)>,
+    order: BTreeSet<(Rank, usize)>,
+    /// Where the running pass over `stripes` continues.
+    next_measured_index: usize,
+    next_slice_at: Instant,
+}
+
+impl CopyQueue {
+    pub fn insert_stripe(&mut self, index: usize, hash: Hash, rank: Rank) {
+        if let Some((_, previous_rank)) = self.stripes.insert(index, (hash, rank)) {
+            self.order.remove(&(previous_rank, index));
+        }
+        self.order.insert((rank, index));
+    }
+
+    pub fn count_stripes(&self) -> usize {
+        self.stripes.len()
+    }
+
+    pub fn iter_hashes(&self) -> impl Iterator<Item = Hash> {
+        self.stripes.values().map(|&(hash, _)| hash)
+    }
+
+    pub fn get_first_stripe(&self) -> Option<(usize, Hash, Rank)> {
+        self.order.first().map(|&(rank, index)| (index, self.stripes[&index].0, rank))
+    }
+
+    pub fn take_stripe(&mut self, index: usize) -> Option<(Hash, Rank)> {
+        self.stripes.remove(&index).inspect(|&(_, rank)| _ = self.order.remove(&(rank, index)))
+    }
+
+    /// Measures the next stripes again, because holders come and go. Removes and returns those that are no longer listed.
+    pub fn measure_slice_if_due(&mut self, context: &mut Context, manifest: &Manifest) -> Vec<Hash> {
+        if self.stripes.is_empty() || !context.is_due(self.next_slice_at) {
+            return Vec::new();
+        }
+        let slice = self.stripes.range(self.next_measured_index..).take(context.config.slice_stripe_count);
+        let mut unlisted = Vec::new();
+        for (index, (hash, rank)) in Vec::from_iter(slice.map(|(&index, &entry)| (index, entry))) {
+            self.next_measured_index = index + 1;
+            match manifest.get_stripe(hash) {
+                None => unlisted.extend(self.take_stripe(index).map(|(hash, _)| hash)),
+                Some(_) if rank == Rank::OnDisk => {}
+                Some(stripe) => self.insert_stripe(index, hash, Rank::measure(context, stripe)),
+            }
+        }
+        self.next_slice_at = context.now + SLICE_INTERVAL;
+        if self.stripes.range(self.next_measured_index..).next().is_none() {
+            (self.next_measured_index, self.next_slice_at) = (0, context.now + context.config.scan_interval / 4);
+        }
+        context.schedule_timer(self.next_slice_at);
+        unlisted
+    }
+}

@@ -1,0 +1,57 @@
+//! The rules of a server that serves before its disk has every stripe.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use pallas_codec::hash::Hash;
+use pallas_server_core::archive::Manifest;
+use pallas_wire::holder_message::HolderResponse;
+use pallas_wire::ids::Epoch;
+use pallas_wire::message::{DeviceBody, DeviceMessage};
+use pallas_wire::stripe::{FragmentId, HolderId};
+
+use super::{FAULT_BOUND, Holder};
+use crate::environment::Environment;
+use crate::violation::Check;
+
+#[derive(Default)]
+pub(crate) struct PartialCopyMonitor {
+    /// The fragments that were intact when their holders began to compute digests for an epoch.
+    intact_fragments: BTreeMap<Epoch, BTreeSet<(HolderId, FragmentId)>>,
+}
+
+impl PartialCopyMonitor {
+    /// Observes a message as it leaves `device`.
+    pub fn observe_device_message(&mut self, device: Holder<'_>, message: &DeviceMessage) {
+        if let DeviceMessage::Fenced { epoch, body: DeviceBody::Holder(HolderResponse::DigestsStarted { .. }) } =
+            message
+        {
+            let ids = device.storage.list_fragments().into_iter().map(|(id, _)| id);
+            let intact = ids.filter(|&id| device.storage.has_fragment(id)).map(|id| (device.id, id));
+            self.intact_fragments.entry(*epoch).or_default().extend(intact);
+        }
+    }
+
+    /// Requires that each stripe for which `has_file` is false really had a margin of 2f on the holders that `epoch` asked.
+    pub fn check_remote_stripes(
+        &self,
+        environment: &mut Environment,
+        epoch: Epoch,
+        manifest: &Manifest,
+        has_file: impl Fn(Hash) -> bool,
+    ) {
+        let intact = self.intact_fragments.get(&epoch);
+        for stripe in manifest.iter_required_stripes().filter(|stripe| !has_file(stripe.hash())) {
+            let mut counts = BTreeMap::<HolderId, usize>::new();
+            for location in &stripe.locations {
+                let fragment = (location.holder, stripe.get_fragment_id(location.index));
+                *counts.entry(location.holder).or_default() +=
+                    usize::from(intact.is_some_and(|set| set.contains(&fragment)));
+            }
+            let mut counts = Vec::from_iter(counts.into_values());
+            counts.sort_unstable();
+            let is_verified = counts.iter().rev().skip(2 * FAULT_BOUND).sum::<usize>() >= stripe.data_count.into();
+            let description = format_args!("stripe {:?} is neither local nor verified in place", stripe.content.hash);
+            environment.require(Check::NoPartialData, is_verified, description);
+        }
+    }
+}
