@@ -1,6 +1,6 @@
 # Replaying and bounding the tail
 
-This design is not in the product. It is part of [a patch of 0.3.0](../experiments/timed-bursts/run), which also has the scripts named here.
+The product has [stated outcomes](#stated-outcomes). The early replay and the limit are part of [a patch of 0.3.0](../experiments/timed-bursts/run), which also has the scripts named here.
 
 ## Problem
 
@@ -11,9 +11,9 @@ leave 640 MiB unsealed, whatever the site's size.
 
 | Option | Result |
 |---|---|
-| Store the outcomes in the batches | Not built. Outcomes are decided after a batch is saved. |
+| Store the outcomes in the batches | Rejected at first, because outcomes are decided after a batch is saved. A later batch can state them, though |
 | Only read the records ahead | Not built. Parsing, editing and the tail's maps would still follow the last stripe. |
-| Evaluate groups of writes that share no record, each when its blocks are present | Chosen. It also makes the rest of the replay parallel. |
+| Evaluate groups of writes that share no record, each when its blocks are present | Chosen for the patch. It also makes the rest of the replay parallel. |
 
 A segment has all versions of a key once the key lies strictly inside one present block, or once all its entries are present. That needs no
 order of the stripes. The result is used only if the installed segments and the writes equal those that it was computed from.
@@ -51,3 +51,15 @@ The case `grown` has no result: its preload did not finish in 330 s.
 | Stop all admission at the limit | Not built. A site that cannot seal would stop saving sooner. |
 | Backlog turns wait for up to 30 s for a seal, from 1.4 raw bytes for each stored byte | The last row above: 1.2 s sooner on average, within the spread. The reference would get 470 MB, and could no longer defer the seals of a long drain. |
 | The same from 2 raw bytes, and at least 64 MiB | Chosen, and not measured itself. It is about the longest tail above, and leaves the reference at 640 MiB. Its cost to a long drain on a small site is not measured. |
+
+## Stated outcomes
+
+A death 40 s into a long drain left a tail of about 100,000 writes. On a shared machine, decoding its bundles took 3.4 s of the thread that schedules the pull,
+and the link was then idle for over 15 s while the tail was evaluated. A profile of the drain gave about 200 µs a write for reading the records from compact blocks, and 125 µs for
+the applying thread, of which the tail's maps took a fifth.
+
+A log entry is its change plus an outcome, and a record's state can be replayed when it is read, as it is from a segment. So a batch now lists the outcomes that were decided
+since the previous list: a range of positions, and the writes in it that are not `applied`. That is about 10 bytes for an ordinary batch. Only the last few batches, atomic
+batches that overwrote a value, and uploads are still evaluated. It replaces the early replay, which needed the blocks of each record.
+
+A bundle's remainders give its positions, so the tail is recovered from those, and the blocks are decoded on other threads during the pull.

@@ -44,11 +44,14 @@ impl Part {
         (entries == block.entries).then(|| Self::new(block.encoded.clone(), &remainders))
     }
 
-    fn decode(&self) -> Result<Vec<AdmittedWrite>, DecodeError> {
+    fn decode_remainders(&self) -> Result<Vec<AdmittedWrite>, DecodeError> {
         let remainders =
             decompress(&self.remainders, MAX_MESSAGE_BYTES).map_err(|error| FORMAT.report_corruption(error))?;
-        let (mut writes, mut entries) =
-            (FORMAT.decode::<Vec<AdmittedWrite>>(&remainders)?, decode_entries(&self.block)?.into_iter());
+        FORMAT.decode(&remainders)
+    }
+
+    fn decode(&self) -> Result<Vec<AdmittedWrite>, DecodeError> {
+        let (mut writes, mut entries) = (self.decode_remainders()?, decode_entries(&self.block)?.into_iter());
         for AdmittedWrite { write, device, .. } in &mut writes {
             let author = restore_entries(write, &mut entries)
                 .ok_or_else(|| FORMAT.report_corruption("it has fewer entries than changes"))?;
@@ -107,12 +110,24 @@ pub fn is_bundle(chunk_data: &[u8]) -> bool {
 
 /// Returns the writes that enter the log.
 pub fn decode_bundle(chunk_data: &[u8]) -> Result<Vec<AdmittedWrite>, DecodeError> {
+    decode_parts(chunk_data, Part::decode)
+}
+
+/// As [`decode_bundle`] in a small part of its time, but the writes have no ids, keys or values.
+pub fn decode_bundle_remainders(chunk_data: &[u8]) -> Result<Vec<AdmittedWrite>, DecodeError> {
+    decode_parts(chunk_data, Part::decode_remainders)
+}
+
+fn decode_parts(
+    chunk_data: &[u8],
+    decode_part: fn(&Part) -> Result<Vec<AdmittedWrite>, DecodeError>,
+) -> Result<Vec<AdmittedWrite>, DecodeError> {
     let (parts, omitted_indexes): (Vec<Part>, Vec<usize>) = if chunk_data.first() == Some(&FORMAT.version) {
         FORMAT.decode(chunk_data).map(|(part, omitted_indexes)| (vec![part], omitted_indexes))?
     } else {
         MULTIPART_FORMAT.decode(chunk_data)?
     };
-    let writes = parts.iter().map(Part::decode).collect::<Result<Vec<_>, _>>()?.into_iter().flatten().enumerate();
+    let writes = parts.iter().map(decode_part).collect::<Result<Vec<_>, _>>()?.into_iter().flatten().enumerate();
     Ok(writes.filter(|(index, _)| omitted_indexes.binary_search(index).is_err()).map(|(_, write)| write).collect())
 }
 

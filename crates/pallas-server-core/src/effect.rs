@@ -1,8 +1,9 @@
 //! What a driver passes to the [`Server`](crate::Server), and what it must do for it.
 
 use bytes::Bytes;
-use pallas_codec::entry::{WriteId, WritePosition};
+use pallas_codec::entry::{Outcome, WriteId, WritePosition};
 use pallas_codec::hash::Hash;
+use pallas_codec::versioned::DecodeError;
 use pallas_model::erasure::ErasureIndex;
 use pallas_wire::client_message::{ReadAnswer, ReadRequest};
 use pallas_wire::envelope::Envelope;
@@ -89,6 +90,8 @@ pub enum StoreEffect {
     RestoreTail {
         sealed: WritePosition,
         writes: Vec<AdmittedWrite>,
+        /// For each write, the outcome of all its entries if that is known (rule T7).
+        outcomes: Vec<Option<Outcome>>,
     },
     /// Apply saved writes, which follow the store's last position.
     Apply {
@@ -101,6 +104,11 @@ pub enum StoreEffect {
         number: u64,
         writes: Vec<AdmittedWrite>,
         blocks: Vec<DecodedBlock>,
+    },
+    /// Decode the bundle that ends in the recovered batch at `position`. It may run in any order.
+    DecodeBundle {
+        position: BatchPosition,
+        chunk_data: Bytes,
     },
     /// Decode the block that `connection` has uploaded. It may run in any order.
     DecodeBlock {
@@ -137,6 +145,10 @@ pub enum StoreEvent {
     BundlePrepared {
         number: u64,
         encoded: Bytes,
+    },
+    BundleDecoded {
+        position: BatchPosition,
+        writes: Result<Vec<AdmittedWrite>, DecodeError>,
     },
     /// `decoded` is `None` if the block is corrupt.
     BlockDecoded {

@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use pallas_codec::block::Dictionary;
-use pallas_codec::entry::{WriteId, WritePosition};
+use pallas_codec::entry::{LogEntry, Outcome, WriteId, WritePosition};
 use pallas_model::erasure::ErasureIndex;
+use pallas_model::record::create_entries;
 use pallas_wire::client_message::{ReadAnswer, ReadRequest};
 use pallas_wire::collection::ENROLMENT_COLLECTION;
 use pallas_wire::identity::Access;
@@ -12,7 +13,7 @@ use pallas_wire::query::{MAX_PAGE_ITEMS, Query, QueryAnswer, QueryResult, SortOr
 use pallas_wire::system_record::Enrolment;
 use pallas_wire::write::{AdmittedWrite, Receipt};
 
-use crate::bundle::encode_bundle;
+use crate::bundle::{decode_bundle, encode_bundle};
 use crate::effect::{StoreEffect, StoreEvent};
 use crate::service::FrameJob;
 
@@ -29,6 +30,9 @@ pub trait SavedLog {
         first_position: WritePosition,
         writes: &[AdmittedWrite],
     ) -> Result<Vec<Receipt>, Self::Error>;
+
+    /// Appends `entries`, whose outcomes are decided. Fails unless `first_position` follows the last entry.
+    fn append_entries(&mut self, first_position: WritePosition, entries: Vec<LogEntry>) -> Result<(), Self::Error>;
 
     /// Caches the records that applying `writes` will read.
     fn prefetch_records(&self, _writes: &[AdmittedWrite]) {}
@@ -55,9 +59,9 @@ pub trait SavedLog {
 /// Runs `effect` on `log`, and returns the event that completes it.
 pub fn run_store_effect<Log: SavedLog>(log: &mut Log, effect: StoreEffect) -> Result<StoreEvent, Log::Error> {
     Ok(match effect {
-        StoreEffect::RestoreTail { sealed, writes } => {
+        StoreEffect::RestoreTail { sealed, writes, outcomes } => {
             log.discard_tail(sealed)?;
-            log.apply_writes(WritePosition(sealed.0 + 1), &writes)?;
+            replay_writes(log, WritePosition(sealed.0 + 1), &writes, &outcomes)?;
             let (last_writes, erasures) = (log.list_last_writes(), log.get_erasures());
             StoreEvent::TailRestored { last_writes, erasures, enrolments: list_enrolments(log)? }
         }
@@ -70,6 +74,9 @@ pub fn run_store_effect<Log: SavedLog>(log: &mut Log, effect: StoreEffect) -> Re
                 number,
                 encoded: encode_bundle(&writes, &blocks, &log.get_bundle_dictionary()),
             }
+        }
+        StoreEffect::DecodeBundle { position, chunk_data } => {
+            StoreEvent::BundleDecoded { position, writes: decode_bundle(&chunk_data) }
         }
         StoreEffect::DecodeBlock { connection, block } => {
             StoreEvent::BlockDecoded { connection, decoded: block.decode() }
@@ -86,6 +93,29 @@ pub fn run_store_effect<Log: SavedLog>(log: &mut Log, effect: StoreEffect) -> Re
             StoreEvent::Answered { connection, read_id: request.read_id, answer }
         }
     })
+}
+
+/// Appends `writes` at `position`, and evaluates only those that have none of `outcomes`.
+fn replay_writes<Log: SavedLog>(
+    log: &mut Log,
+    mut position: WritePosition,
+    mut writes: &[AdmittedWrite],
+    outcomes: &[Option<Outcome>],
+) -> Result<(), Log::Error> {
+    log.apply_writes(position, &[])?;
+    for outcomes in outcomes.chunk_by(|left, right| left.is_some() == right.is_some()) {
+        let (first_position, run) = (position, writes.split_off(..outcomes.len()).expect("each write has an item"));
+        let mut entries = Vec::new();
+        for (admitted, outcome) in run.iter().zip(outcomes) {
+            entries.extend(outcome.iter().flat_map(|&outcome| create_entries(admitted, position, outcome)));
+            position.0 += admitted.write.position_count();
+        }
+        match entries.is_empty() {
+            true => drop(log.apply_writes(first_position, run)?),
+            false => log.append_entries(first_position, entries)?,
+        }
+    }
+    Ok(())
 }
 
 fn list_enrolments<Log: SavedLog>(log: &Log) -> Result<Vec<Enrolment>, Log::Error> {
@@ -110,7 +140,6 @@ fn list_enrolments<Log: SavedLog>(log: &Log) -> Result<Vec<Enrolment>, Log::Erro
 mod memory {
     use std::collections::BTreeMap;
 
-    use pallas_codec::entry::LogEntry;
     use pallas_model::execution::{QuerySource, answer_from_log};
     use pallas_model::record::append_writes;
 
@@ -140,6 +169,12 @@ mod memory {
                 entry_count if first_position.0 == entry_count as u64 + 1 => Ok(append_writes(self, writes)),
                 entry_count => Err(UnexpectedPosition { first_position, entry_count }),
             }
+        }
+
+        fn append_entries(&mut self, first_position: WritePosition, entries: Vec<LogEntry>) -> Result<(), Self::Error> {
+            self.apply_writes(first_position, &[])?;
+            self.extend(entries);
+            Ok(())
         }
 
         fn list_last_writes(&self) -> Vec<WriteId> {

@@ -73,7 +73,7 @@ impl<'a, L: LogReader + ?Sized> Evaluator<'a, L> {
         admitted: &AdmittedWrite,
         first_position: WritePosition,
     ) -> Result<Receipt, L::Error> {
-        let mut entries = create_entries(admitted, first_position);
+        let mut entries = create_entries(admitted, first_position, Outcome::Applied);
         let mut outcome = match self.find_rejection(admitted)? {
             Some(outcome) => outcome,
             None => self.apply_changes(admitted, &mut entries)?,
@@ -332,8 +332,8 @@ fn is_resolution(admitted: &AdmittedWrite, change: &Change) -> bool {
     change.key.collection == RESOLVED_CONFLICT_COLLECTION && !admitted.has_legacy_rules()
 }
 
-/// A placeholder (rule W3) becomes one `delete` of the empty key.
-fn create_entries(admitted: &AdmittedWrite, first_position: WritePosition) -> Vec<LogEntry> {
+/// Returns the entries of `admitted`, all with `outcome`. A placeholder (rule W3) becomes one `delete` of the empty key.
+pub fn create_entries(admitted: &AdmittedWrite, first_position: WritePosition, outcome: Outcome) -> Vec<LogEntry> {
     let create_entry = |offset: u64| {
         let change = admitted.write.changes.get(offset as usize);
         LogEntry {
@@ -344,7 +344,7 @@ fn create_entries(admitted: &AdmittedWrite, first_position: WritePosition) -> Ve
             key: change.map(|change| change.key.clone()).unwrap_or_default(),
             operation: change.map_or(Operation::Delete, |change| change.operation),
             value: change.map(|change| change.value.clone()).unwrap_or_default(),
-            outcome: Outcome::Applied,
+            outcome,
         }
     };
     (0..admitted.write.position_count()).map(create_entry).collect()

@@ -15,7 +15,7 @@ mod validation;
 mod tests;
 
 pub use document::{OperationConflict, apply_operation, apply_operations, are_records_equal};
-pub use evaluation::{EvaluatedWrites, Evaluator, MAX_RESULT_BYTES, append_writes};
+pub use evaluation::{EvaluatedWrites, Evaluator, MAX_RESULT_BYTES, append_writes, create_entries};
 pub use log_reader::LogReader;
 pub use replay::{KeyState, RETRACTION_AUTHOR, RecordReplay, RecordState};
 pub use validation::{

@@ -379,6 +379,10 @@ impl Leadership {
             (StoreEvent::TailRestored { last_writes, erasures, enrolments }, _) => {
                 self.start_serving(context, &last_writes, erasures, &enrolments)
             }
+            (StoreEvent::BundleDecoded { position, writes }, Phase::RestoringArchive(tail)) => match writes {
+                Ok(writes) => tail.insert_bundle(position, writes),
+                Err(error) => tracing::error!(position = position.0, %error, "cannot decode a recovered bundle"),
+            },
             (StoreEvent::Applied(receipts), Phase::Serving(service)) => {
                 if let Some(position) = service.on_applied(context, &self.roster, receipts) {
                     self.notices.raise_erased_position(context, &self.roster, service.get_erased_position());

@@ -21,7 +21,7 @@ use super::{Leadership, Phase};
 use crate::context::Context;
 use crate::membership::selection::create_ensemble;
 use crate::service::{Service, measure_raw_bytes};
-use crate::tail::{Replicator, TailRecovery};
+use crate::tail::{Replicator, TailRecovery, list_entry_outcomes};
 use crate::{Effect, StoreEffect};
 
 /// Bounds the size of the register value. A fork position is exact while the histories of both values share an epoch.
@@ -47,7 +47,10 @@ impl Leadership {
             }
             self.propose_restore_point(context);
         }
+        let has_lost_stripes = self.value().loss_reports.iter().any(|report| !report.incomplete_ranges.is_empty());
+        let sealed = self.value().archive.sealed.write;
         if let Phase::RestoringArchive(tail) = &mut self.phase
+            && tail.undecoded_bundles.is_empty()
             && (context.archive.is_restored() || Mutation::ServeBeforeVerification.is_enabled())
         {
             for batch in &tail.batches {
@@ -55,8 +58,11 @@ impl Leadership {
                 context.archive.ledger_mut().reserve_batch(batch.end, segment_bytes, batch.is_sealable);
             }
             let writes: Vec<_> = tail.batches.iter().flat_map(|batch| batch.writes.clone()).collect();
+            // Without the lost entries, a write may have another outcome than it had.
+            let lists = tail.batches.iter().filter(|_| !has_lost_stripes).flat_map(|batch| &batch.outcomes);
+            let outcomes = list_entry_outcomes(sealed, &writes, lists);
             self.phase = Phase::ApplyingTail { tail: take(tail), raw_bytes: measure_raw_bytes(&writes) };
-            let effect = StoreEffect::RestoreTail { sealed: self.value().archive.sealed.write, writes };
+            let effect = StoreEffect::RestoreTail { sealed, writes, outcomes };
             context.emit_effect(Effect::Store { epoch: self.epoch(), effect });
         }
     }
@@ -229,6 +235,10 @@ impl Leadership {
         let Phase::CommittingRestorePoint(tail) = &mut self.phase else { return };
         tracing::info!(restore_point = tail.restore_point.write.0, "committed the restore point");
         self.notices.raise_saved_position(context, &self.roster, tail.restore_point.write);
+        for (position, chunk_data) in tail.undecoded_bundles.clone() {
+            let effect = StoreEffect::DecodeBundle { position, chunk_data };
+            context.emit_effect(Effect::Store { epoch: self.roster.epoch(), effect });
+        }
         self.phase = Phase::RestoringArchive(take(tail));
         self.release_sealed_batches(context);
         if self.certificate.order.is_some() {

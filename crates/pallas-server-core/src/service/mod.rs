@@ -70,8 +70,9 @@ use crate::effect::Source;
 use crate::link::{Class, Flow};
 use crate::membership::roster::Roster;
 use crate::merge_policy;
-use crate::tail::{Batch, LogBuilder, LoggedBatch, RecoveredTail, Replicator};
+use crate::tail::{Batch, LogBuilder, LoggedBatch, MAX_STATED_BYTES, RecoveredTail, Replicator, StatedOutcomes};
 use crate::{Effect, ReceiptLookup, StoreEffect};
+use pallas_wire::compatibility::FormatLevel;
 
 /// The fragment bytes that a large write adds to each batch: 10 ms of a 50 Mbit/s link.
 const CODED_CHUNK_BYTES: usize = 64 << 10;
@@ -123,6 +124,8 @@ pub(crate) struct Service {
     abandoned_chunks: Range<BatchPosition>,
     unapplied: VecDeque<UnappliedBatch>,
     unsealed: UnsealedLog,
+    /// The outcomes that no batch has stated yet (rule T7).
+    outcomes: StatedOutcomes,
     /// When the next round starts, if there is work for it.
     next_round_time: Option<Instant>,
     /// During a drain or an overload, no round starts earlier.
@@ -156,6 +159,7 @@ impl Service {
         admission.format_level = context.archive.get_format_level();
         Self {
             admission,
+            outcomes: StatedOutcomes::new(tail.restore_point.write),
             congestion: CongestionControl::new(),
             turns: UploadTurns::new(),
             content_turns: ContentTurns::default(),
@@ -528,7 +532,12 @@ impl Service {
         if chunk.is_none() && writes.is_empty() {
             return None;
         }
+        let batch_bytes = chunk_size + writes.iter().map(|admitted| admitted.write.size_bytes()).sum::<usize>();
+        // The outcomes are optional, so they take no space that a write may need.
+        let may_state_outcomes = self.admission.format_level >= FormatLevel::V0_5
+            && allowance.tail_bytes >= MAX_STATED_BYTES + batch_bytes as u64;
         let batch = Batch {
+            outcomes: self.outcomes.take_if_due().filter(|_| may_state_outcomes),
             epoch: roster.epoch(),
             position: end.batch.next(),
             previous_hash: end.batch_hash,
@@ -564,6 +573,7 @@ impl Service {
     ) -> Option<WritePosition> {
         let UnappliedBatch { end, raw_bytes, record_bytes, is_sealable } = self.unapplied.pop_front()?;
         self.last_progress_at = context.now;
+        self.outcomes.record_receipts(&receipts);
         self.salvage.record_receipts(context, &receipts);
         if self.admission.erasures.record_receipts(&receipts) {
             context.archive.on_markers_changed(

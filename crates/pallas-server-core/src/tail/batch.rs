@@ -9,12 +9,14 @@ use pallas_wire::ids::{BatchPosition, Epoch, LogPoint};
 use pallas_wire::simulation::RareState;
 use pallas_wire::transport::MAX_MESSAGE_BYTES;
 use pallas_wire::write::AdmittedWrite;
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use super::outcomes::StatedOutcomes;
 use crate::bundle::{decode_bundle, is_bundle};
 
 const FORMAT: Format = Format::new("a batch", 2);
+/// A batch of version 2, followed by [`Batch::outcomes`]. It needs format level 5.
+const OUTCOME_FORMAT: Format = Format::new("a batch", 3);
 /// A server that wrote version 1 never had more unsaved batches.
 const V1_MAX_UNSAVED_BATCHES: u64 = 64;
 const ENCRYPTION_DOMAIN: &str = "pallas batch";
@@ -41,6 +43,8 @@ pub struct Batch {
     pub writes: Vec<AdmittedWrite>,
     /// The last batch that was saved when this one was created (rule S6).
     pub saved_position: BatchPosition,
+    #[serde(skip)]
+    pub outcomes: Option<StatedOutcomes>,
 }
 
 #[derive(Deserialize)]
@@ -55,6 +59,7 @@ impl From<BatchV1> for Batch {
             chunk,
             writes,
             saved_position: BatchPosition(position.0.saturating_sub(V1_MAX_UNSAVED_BATCHES)),
+            outcomes: None,
         }
     }
 }
@@ -75,8 +80,19 @@ impl Batch {
     }
 
     pub fn encrypt(self, keyring: &Keyring) -> EncryptedBatch {
-        let ciphertext = Bytes::from(keyring.encrypt(ENCRYPTION_DOMAIN, &compress(&FORMAT.encode(&self))));
+        let encoded = match &self.outcomes {
+            Some(outcomes) => OUTCOME_FORMAT.encode(&(&self, outcomes)),
+            None => FORMAT.encode(&self),
+        };
+        let ciphertext = Bytes::from(keyring.encrypt(ENCRYPTION_DOMAIN, &compress(&encoded)));
         EncryptedBatch { batch: self, hash: Hash::compute(&ciphertext), ciphertext }
+    }
+
+    fn decode(encoded: &[u8]) -> Result<Self, DecodeError> {
+        if OUTCOME_FORMAT.split_version(encoded)?.0 < OUTCOME_FORMAT.version {
+            return FORMAT.decode_migrating(encoded, &[migrate::<BatchV1, Self>]);
+        }
+        OUTCOME_FORMAT.decode(encoded).map(|(batch, outcomes)| Self { outcomes: Some(outcomes), ..batch })
     }
 }
 
@@ -84,7 +100,11 @@ impl EncryptedBatch {
     pub fn decrypt(keyring: &Keyring, ciphertext: Bytes) -> Result<Self, DecodeError> {
         let compressed =
             keyring.decrypt(ENCRYPTION_DOMAIN, &ciphertext).map_err(|error| FORMAT.report_keyring_error(error))?;
-        Ok(Self { batch: decode_compressed::<BatchV1, _>(&compressed)?, hash: Hash::compute(&ciphertext), ciphertext })
+        Ok(Self {
+            batch: Batch::decode(&decompress_encoding(&compressed)?)?,
+            hash: Hash::compute(&ciphertext),
+            ciphertext,
+        })
     }
 }
 
@@ -93,9 +113,19 @@ pub fn encode_large_write(write: &AdmittedWrite) -> Bytes {
     compress(&FORMAT.encode(write)).into()
 }
 
-fn decode_compressed<V1: DeserializeOwned + Into<T>, T: DeserializeOwned>(compressed: &[u8]) -> Result<T, DecodeError> {
-    let encoded = decompress(compressed, MAX_MESSAGE_BYTES).map_err(|error| FORMAT.report_corruption(error))?;
-    FORMAT.decode_migrating(&encoded, &[migrate::<V1, T>])
+fn decompress_encoding(compressed: &[u8]) -> Result<Vec<u8>, DecodeError> {
+    decompress(compressed, MAX_MESSAGE_BYTES).map_err(|error| FORMAT.report_corruption(error))
+}
+
+/// Returns the writes that enter the log with the last chunk of `chunk_data`.
+pub fn decode_chunked_writes(chunk_data: &[u8]) -> Vec<AdmittedWrite> {
+    let decode_large_write =
+        |encoded: Vec<u8>| FORMAT.decode_migrating(&encoded, &[migrate::<AdmittedWrite, AdmittedWrite>]);
+    let writes = match is_bundle(chunk_data) {
+        true => decode_bundle(chunk_data),
+        false => decompress_encoding(chunk_data).and_then(decode_large_write).map(|write| vec![write]),
+    };
+    writes.unwrap_or_default()
 }
 
 /// A batch with its position in the log.
@@ -107,6 +137,7 @@ pub struct LoggedBatch {
     pub writes: Vec<AdmittedWrite>,
     /// False in the middle of a large write: a seal there would delete its first chunks.
     pub is_sealable: bool,
+    pub outcomes: Option<StatedOutcomes>,
 }
 
 /// Assigns write positions to consecutive batches and reassembles large writes, when serving and recovering alike.
@@ -127,13 +158,7 @@ impl LogBuilder {
     }
 
     pub fn append_batch(&mut self, encrypted: EncryptedBatch) -> LoggedBatch {
-        self.append_batch_with(encrypted, |chunk_data| {
-            let writes = match is_bundle(chunk_data) {
-                true => decode_bundle(chunk_data),
-                false => decode_compressed::<AdmittedWrite, _>(chunk_data).map(|write| vec![write]),
-            };
-            writes.unwrap_or_default()
-        })
+        self.append_batch_with(encrypted, decode_chunked_writes)
     }
 
     /// `get_chunked_writes` gets the data of all chunks if `encrypted` has the last, and returns their writes.
@@ -148,7 +173,13 @@ impl LogBuilder {
         self.end.batch = batch.position;
         self.end.batch_hash = hash;
         self.end.write.0 += writes.iter().map(|admitted| admitted.write.position_count()).sum::<u64>();
-        LoggedBatch { end: self.end, ciphertext, writes, is_sealable: self.chunk_data.is_empty() }
+        LoggedBatch {
+            end: self.end,
+            ciphertext,
+            writes,
+            is_sealable: self.chunk_data.is_empty(),
+            outcomes: batch.outcomes,
+        }
     }
 
     /// A write whose chunks were interrupted by a succession is dropped. Its author offers it again.

@@ -115,6 +115,7 @@ mod tests {
 
     fn create_batch(epoch_number: u32, previous: Option<&EncryptedBatch>) -> EncryptedBatch {
         let batch = Batch {
+            outcomes: None,
             epoch: Epoch { generation: 0, number: epoch_number },
             position: previous.map_or(BatchPosition(1), |previous| previous.batch.position.next()),
             previous_hash: previous.map_or(Hash::default(), |previous| previous.hash),

@@ -1,6 +1,6 @@
 //! Finding the end of the log after a succession (rule S5), and which batches need new holders (rule S6).
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -10,11 +10,13 @@ use pallas_wire::ids::{BatchPosition, LogPoint, Member};
 use pallas_wire::register::{EpochStart, Extent, RegisterValue};
 use pallas_wire::simulation::{Mutation, RareState};
 use pallas_wire::time::Instant;
+use pallas_wire::write::AdmittedWrite;
 
-use super::batch::{EncryptedBatch, LogBuilder, LoggedBatch};
+use super::batch::{EncryptedBatch, LogBuilder, LoggedBatch, decode_chunked_writes};
 use super::extent_reader::{Answer, ExtentReader};
 use super::local_chain::{append_chain, decrypt_batches, insert_local_batches, select_chain};
 use crate::archive::ContentAvailability;
+use crate::bundle::{decode_bundle_remainders, is_bundle};
 use crate::context::Context;
 use crate::membership::member_status::list_member_statuses;
 use crate::membership::roster::Roster;
@@ -33,6 +35,9 @@ const EXCLUDED_MEMBER_TIMEOUT: Duration = Duration::from_secs(10);
 #[derive(Debug, Default)]
 pub struct RecoveredTail {
     pub batches: Vec<LoggedBatch>,
+    /// The bundles of which `batches` have only the remainders, by the last of their batches. Decoding them here would
+    /// stall the pull for 0.1 s each.
+    pub undecoded_bundles: BTreeMap<BatchPosition, Bytes>,
     pub restore_point: LogPoint,
     /// Each batch up to here was saved or has k + 2f holders, and stays in its extent. Later ones move to the new extent.
     pub placed_end: LogPoint,
@@ -49,6 +54,14 @@ pub struct RecoveredTail {
 }
 
 impl RecoveredTail {
+    /// Replaces the remainders of the bundle that ends in the batch at `position` with its `writes`.
+    pub fn insert_bundle(&mut self, position: BatchPosition, writes: Vec<AdmittedWrite>) {
+        if self.undecoded_bundles.remove(&position).is_some() {
+            let index = self.batches.partition_point(|batch| batch.end.batch < position);
+            self.batches[index].writes.splice(..writes.len(), writes);
+        }
+    }
+
     pub fn get_unplaced_batches(&self) -> &[LoggedBatch] {
         &self.batches[self.batches.partition_point(|batch| batch.end.batch <= self.placed_end.batch)..]
     }
@@ -60,6 +73,7 @@ pub struct TailRecovery {
     sealed: LogPoint,
     log: LogBuilder,
     batches: Vec<LoggedBatch>,
+    undecoded_bundles: BTreeMap<BatchPosition, Bytes>,
     /// How many of `batches`, from the first on, have their content.
     restored_count: usize,
     /// Whether the end of the log is decided, and only content is missing.
@@ -87,6 +101,7 @@ impl TailRecovery {
             sealed: value.archive.sealed,
             log: LogBuilder::new(value.archive.sealed),
             batches: Vec::new(),
+            undecoded_bundles: BTreeMap::new(),
             restored_count: 0,
             awaits_content: false,
             saved_position: value.archive.sealed.batch,
@@ -173,6 +188,8 @@ impl TailRecovery {
             RareState::PartialBatchCut.record();
         }
         let (batches, abandoned_extents) = (std::mem::take(&mut self.batches), self.abandoned_extents.clone());
+        let mut undecoded_bundles = std::mem::take(&mut self.undecoded_bundles);
+        undecoded_bundles.retain(|&position, _| position < self.log.end().batch.next());
         let needs_seal = batches
             .iter()
             .map(|batch| batch.end.batch)
@@ -184,6 +201,7 @@ impl TailRecovery {
         let answers =
             self.get_reader(first_unplaced).into_iter().flat_map(|reader| reader.iter_answers(first_unplaced));
         Some(RecoveredTail {
+            undecoded_bundles,
             unanswered_members: answers.filter(|(_, answer)| answer.is_none()).map(|(member, _)| *member).collect(),
             batches,
             restore_point: self.log.end(),
@@ -247,7 +265,12 @@ impl TailRecovery {
         if !self.local_hashes.as_ref()?.contains(&hash) {
             context.emit_effect(Effect::AppendBatch { position, hash, ciphertext: ciphertext.clone() });
         }
-        self.batches.push(self.log.append_batch(encrypted));
+        self.batches.push(self.log.append_batch_with(encrypted, |chunk_data| {
+            let remainders = is_bundle(chunk_data).then(|| decode_bundle_remainders(chunk_data).ok()).flatten();
+            let Some(remainders) = remainders else { return decode_chunked_writes(chunk_data) };
+            self.undecoded_bundles.insert(position, Bytes::copy_from_slice(chunk_data));
+            remainders
+        }));
         Some(())
     }
 

@@ -7,7 +7,7 @@ use std::sync::{Arc, mpsc};
 
 use anyhow::Result;
 use pallas_codec::block::Dictionary;
-use pallas_codec::entry::{WriteId, WritePosition};
+use pallas_codec::entry::{LogEntry, WriteId, WritePosition};
 use pallas_model::erasure::ErasureIndex;
 use pallas_server_core::archive::ArchiveEvent;
 use pallas_server_core::{Event, FrameJob, SavedLog, StoreEffect, StoreEvent, run_store_effect};
@@ -64,7 +64,7 @@ impl StoreWorker {
             StoreEffect::Answer { request, .. } if matches!(request.query, Query::Get { .. }) => &self.point_read_pool,
             StoreEffect::Answer { .. } => &self.scan_pool,
             StoreEffect::BuildFrames(_) => &self.frame_pool,
-            StoreEffect::PrepareBundle { .. } | StoreEffect::DecodeBlock { .. } => {
+            StoreEffect::PrepareBundle { .. } | StoreEffect::DecodeBlock { .. } | StoreEffect::DecodeBundle { .. } => {
                 let executor = self.executor.clone();
                 return self.bundle_pool.spawn_fifo(move || _ = executor.complete_effect(epoch, effect));
             }
@@ -159,6 +159,10 @@ impl SavedLog for &RecordStore {
         writes: &[AdmittedWrite],
     ) -> Result<Vec<Receipt>, StoreError> {
         self.apply(first_position, writes)
+    }
+
+    fn append_entries(&mut self, first_position: WritePosition, entries: Vec<LogEntry>) -> Result<(), StoreError> {
+        RecordStore::append_entries(self, first_position, entries)
     }
 
     fn prefetch_records(&self, writes: &[AdmittedWrite]) {

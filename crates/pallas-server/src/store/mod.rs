@@ -51,7 +51,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
-use pallas_codec::entry::{ProducerId, WriteId, WritePosition};
+use pallas_codec::entry::{LogEntry, ProducerId, WriteId, WritePosition};
 use pallas_codec::keyring::Keyring;
 use pallas_model::execution::execute_query;
 use pallas_wire::identity::Access;
@@ -133,6 +133,16 @@ impl RecordStore {
         if !writes.is_empty() && self.staging.lock().is_some() {
             return Err(StoreError::BulkLoadOverlap);
         }
+        self.extend_view(first_position, |view| view.apply_writes(writes))
+    }
+
+    /// Appends saved `entries` with the outcomes that they have. It reads none of their records.
+    pub fn append_entries(&self, first_position: WritePosition, entries: Vec<LogEntry>) -> Result<()> {
+        let entries = Vec::from_iter(entries.into_iter().map(Arc::new));
+        self.extend_view(first_position, |view| view.append_entries(entries.iter(), &Default::default()))
+    }
+
+    fn extend_view<T>(&self, first_position: WritePosition, extend: impl Fn(&mut View) -> Result<T>) -> Result<T> {
         let _writer = self.shared.writer_lock.lock();
         let current = self.shared.get_view();
         let expected = get_next_position(current.get_position());
@@ -141,13 +151,13 @@ impl RecordStore {
         }
         self.shared.run_with_repair(|| {
             let mut view = View::clone(&current);
-            let receipts = view.apply_writes(writes)?;
+            let output = extend(&mut view)?;
             let has_new_definitions = !view.list_definitions().eq(current.list_definitions());
             self.shared.publish_view(view);
             if has_new_definitions {
                 self.maintenance.request_pass();
             }
-            Ok(receipts)
+            Ok(output)
         })
     }
 

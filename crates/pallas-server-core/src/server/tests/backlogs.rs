@@ -1,6 +1,6 @@
 //! Turns, bundles and the pace of requests (rule T6).
 
-use pallas_codec::entry::WriteId;
+use pallas_codec::entry::{Outcome, WriteId, WritePosition};
 use pallas_wire::acceptor_message::AcceptorRequest;
 use pallas_wire::backlog::CompressedWrites;
 use pallas_wire::client_message::{ClientReply, ClientRequest, RequestPace};
@@ -17,7 +17,7 @@ use super::cluster::{Cluster, create_fleet_key, create_site};
 use super::server_node::KEYRING;
 use crate::EncryptedBatch;
 use crate::ServerState::Serving;
-use crate::tail::Batch;
+use crate::tail::{Batch, LogBuilder, list_entry_outcomes};
 
 const BACKLOG_WRITE_COUNT: usize = 400;
 
@@ -238,5 +238,26 @@ fn many_waiting_devices_are_asked_for_blocks_which_a_spare_recovers() {
     assert_eq!(first_chunk.data[0], 2, "the bundle does not reuse the block");
     let spare = replace_server(&mut cluster);
     assert_eq!(cluster.get_log(spare), list_ids(&backlog));
+    assert_eq!(cluster.servers[spare].workspace.log, cluster.servers[0].workspace.log);
+}
+
+#[test]
+fn a_later_batch_states_the_outcomes_of_a_bundle_and_a_spare_takes_them_over() {
+    let mut cluster = Cluster::start_site(12);
+    let mut backlog = create_backlog(&mut cluster, 0);
+    backlog[7].changes[0].if_version = Some(WritePosition(1000));
+    send_turn(&mut cluster, 0, &backlog);
+    cluster.wait_until(|cluster| cluster.devices[0].receipts.len() == backlog.len());
+    cluster.save_write(1);
+
+    let mut log = LogBuilder::default();
+    let batches =
+        Vec::from_iter(list_batches(&cluster).into_iter().map(|batch| log.append_batch(batch.encrypt(&KEYRING))));
+    let writes = Vec::from_iter(batches.iter().flat_map(|batch| batch.writes.clone()));
+    let stated = list_entry_outcomes(WritePosition(0), &writes, batches.iter().flat_map(|batch| &batch.outcomes));
+    let expected = cluster.devices[0].receipts.values().map(|receipt| Some(receipt.outcome));
+    assert_eq!(stated, Vec::from_iter(expected.chain([None])));
+    assert_eq!(stated[7], Some(Outcome::Conflict));
+    let spare = replace_server(&mut cluster);
     assert_eq!(cluster.servers[spare].workspace.log, cluster.servers[0].workspace.log);
 }

@@ -282,7 +282,7 @@ mod tests {
             let chunk = Some(Chunk { offset: offsets[index], data, is_last: index == 2 });
             let (epoch, previous_hash, writes, saved_position) = Default::default();
             let position = BatchPosition(2 + index as u64);
-            Batch { epoch, position, previous_hash, chunk, writes, saved_position }
+            Batch { epoch, position, previous_hash, chunk, writes, saved_position, outcomes: None }
                 .encrypt(&Keyring::new(DataKey([1; 32])))
         };
         for order in [[0, 1, 2], [0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]] {

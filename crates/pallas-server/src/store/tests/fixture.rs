@@ -120,6 +120,16 @@ impl Fixture {
         }
     }
 
+    /// Appends the entries of random writes with the outcomes of the model, as a successor does with a stated tail.
+    pub fn append_random_entries(&mut self, write_count: usize) {
+        let start = self.get_position();
+        for _ in 0..write_count {
+            let change = generate_change(&mut self.rng);
+            self.admit_write(vec![change]);
+        }
+        self.store.append_entries(get_next_position(start), self.log[start.0 as usize..].into()).unwrap();
+    }
+
     /// Applies writes, then seals, merges or rebuilds at random.
     pub fn run_random_step(&mut self) {
         self.apply_random_writes(100);

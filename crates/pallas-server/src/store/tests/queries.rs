@@ -177,3 +177,16 @@ fn handles_positions_beyond_the_log() {
     };
     assert!(matches!(fixture.run_query(list), Err(QueryError::Invalid(_))));
 }
+
+#[test]
+fn entries_that_are_appended_without_an_evaluation_read_like_evaluated_ones() {
+    let mut fixture = Fixture::new(7);
+    for _ in 0..3 {
+        fixture.apply_random_writes(60);
+        fixture.append_random_entries(200);
+        fixture.apply_random_writes(20);
+        fixture.append_random_entries(20);
+        fixture.assert_store_matches_model();
+        fixture.seal_tail();
+    }
+}

@@ -100,12 +100,22 @@ impl View {
             return Ok(());
         }
         let start = get_next_position(self.get_position());
-        for entry in source.list_entries_from(start) {
-            self.tail.push_entry(entry.clone());
-            self.tail.set_state(entry.key.clone(), source.get_state(&entry.key).cloned());
-        }
         for (&position, &placed) in source.placed_content.range(start..) {
             self.tail.placed_content.insert_mut(position, placed);
+        }
+        self.append_entries(source.list_entries_from(start), source)
+    }
+
+    /// Appends evaluated `entries`. Their records get the states in `source`, or are replayed when they are read.
+    pub fn append_entries<'a>(
+        &mut self,
+        entries: impl Iterator<Item = &'a Arc<LogEntry>>,
+        source: &Tail,
+    ) -> Result<()> {
+        let start = get_next_position(self.get_position());
+        for entry in entries {
+            self.tail.push_entry(entry.clone());
+            self.tail.set_state(entry.key.clone(), source.get_state(&entry.key).cloned());
         }
         self.erasures.add_entries(self.tail.list_entries_from(start).map(Arc::as_ref));
         self.update_indexes(start)

@@ -12,7 +12,7 @@ use pallas_server_core::archive::worker::{WorkResult, run_work};
 use pallas_server_core::archive::{ArchiveEffect, ArchiveEvent, JobId, Work, WorkError, WorkOutput, Workspace};
 use pallas_server_core::local_copy::{LocalValue, list_retained_stripes};
 use pallas_server_core::salvage::QueryFailure;
-use pallas_server_core::{Effect, Event, GenesisState, StoreEffect, run_store_effect};
+use pallas_server_core::{Effect, Event, GenesisState, StoreEffect, StoreEvent, run_store_effect};
 use pallas_wire::ids::{BatchPosition, BranchId, Epoch};
 use rand::Rng;
 
@@ -186,7 +186,10 @@ impl Workers {
             self.published_length = 0;
         }
         let event = run_store_effect(log, effect).ok()?;
-        history.publish_log(environment, epoch, log, std::mem::replace(&mut self.published_length, log.len()));
+        // A bundle is decoded during the restore, and does not touch the log.
+        if !matches!(event, StoreEvent::BundleDecoded { .. }) {
+            history.publish_log(environment, epoch, log, std::mem::replace(&mut self.published_length, log.len()));
+        }
         Some(Event::Store { epoch, event })
     }
 }
