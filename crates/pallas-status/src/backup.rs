@@ -3,12 +3,14 @@
 use pallas_wire::status::ServerState;
 use serde::{Deserialize, Serialize};
 
-use crate::finding::{Finding, Headline, format_duration};
+use crate::finding::{Finding, Headline, format_bytes, format_duration};
 
 /// `backup_dir` is updated at least every 5 minutes.
 const MAX_SCHEDULED_AGE_SECONDS: u64 = 30 * 60;
 /// Allows for a weekly `pallas backup`.
 pub(crate) const MAX_MANUAL_AGE_SECONDS: u64 = 8 * 24 * 60 * 60;
+/// Shorter outages of an uplink are routine.
+const MAX_OFFSITE_AGE_SECONDS: u64 = 24 * 60 * 60;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
@@ -31,6 +33,44 @@ pub struct BackupStatus {
     pub is_future_dated: bool,
     /// The states of other branches, on this server's disk or in its seed directory, whose writes no server is salvaging.
     pub unsalvaged_state_count: usize,
+    /// Present if this server has a `backup_url`.
+    pub offsite: Option<OffsiteStatus>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct OffsiteStatus {
+    /// The last write that a follower can read.
+    pub position: Option<u64>,
+    /// The time since the bucket could last restore every saved write. `None` if it has not since this server's start.
+    pub age_seconds: Option<u64>,
+    /// The size of the stripes that the bucket lacks, of the state that is being uploaded.
+    pub missing_bytes: u64,
+    /// The bytes that count against today's budget.
+    pub used_bytes_today: u64,
+    /// Why the last upload failed.
+    pub error: Option<String>,
+    /// Whether `error` is neither an outage nor the end of the day's budget.
+    pub is_refused: bool,
+    /// The states from before a forced recovery that the bucket keeps.
+    pub earlier_state_count: usize,
+}
+
+impl OffsiteStatus {
+    pub(crate) fn format_progress(&self) -> String {
+        let age =
+            self.age_seconds.map_or("not yet complete".into(), |age| format!("as of {} ago", format_duration(age)));
+        if self.missing_bytes == 0 { age } else { format!("{age}, {} to upload", format_bytes(self.missing_bytes)) }
+    }
+
+    pub(crate) fn describe_problem(&self) -> Option<Finding> {
+        let cause = match (&self.error, self.age_seconds) {
+            (_, Some(age)) if age <= MAX_OFFSITE_AGE_SECONDS && !self.is_refused => return None,
+            (Some(error), _) => format!("Cause: {error}."),
+            (None, age) => format!("It is {} old; the uplink may be too slow.", format_duration(age?)),
+        };
+        Some(Finding::new(Headline::OffsiteCopyFailing).with_details([cause]))
+    }
 }
 
 impl BackupStatus {
@@ -59,7 +99,8 @@ impl BackupStatus {
             return None;
         }
         if self.has_stopped {
-            let advice = "Move the backup disk to this server, and set `backup_dir` in its configuration.";
+            let advice =
+                "Move the backup disk to this server, and set `backup_dir` or `backup_url` in its configuration.";
             return Some(Finding::new(Headline::BackupStopped).with_details([advice]));
         }
         let (max_seconds, advice) = match self.is_scheduled {

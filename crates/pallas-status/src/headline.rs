@@ -44,6 +44,7 @@ pub enum Headline {
     BackupMissing,
     BackupStale,
     BackupStopped,
+    OffsiteCopyFailing,
     RestoringAttachments,
     DrillFailed,
     DrillBlocked,
@@ -172,6 +173,9 @@ impl Headline {
                 "Backups stopped when this server took over.",
                 "Move the backup disk to this server, and ask the site's administrator to switch backups on.",
             ),
+            Self::OffsiteCopyFailing => {
+                (Warning, "Headquarters' copy is not being updated.", "Check the internet link, and tell headquarters.")
+            }
             Self::DrillFailed => {
                 (Critical, "The last rebuild drill failed.", "Keep the server on, and read the cause to headquarters.")
             }

@@ -6,7 +6,7 @@ use pallas_wire::status::archive::{
 use pallas_wire::status::{BranchStatus, MemberStatus, ReleaseStatus, ServerState, ServerStatus};
 use serde::{Deserialize, Serialize};
 
-use crate::backup::BackupStatus;
+use crate::backup::{BackupStatus, OffsiteStatus};
 use crate::finding::{Finding, Headline, format_bytes, format_count, format_duration};
 use crate::keys::{describe_key_problems, describe_missing_key, describe_rewrite, format_current_key};
 
@@ -126,6 +126,7 @@ impl ServerOverview {
             ("Revoked keys", status.revoked_keys.len().to_string()),
             ("Data key", format_current_key(status)),
         ];
+        figures.extend(self.backup.offsite.iter().map(|offsite| ("Off-site copy", offsite.format_progress())));
         figures.extend(list_release_figures(&status.releases));
         figures
     }
@@ -133,6 +134,8 @@ impl ServerOverview {
     pub fn with_backup(mut self, backup: BackupStatus) -> Self {
         self.findings.extend(backup.describe_problem(self.status.state));
         self.findings.extend(backup.describe_unsalvaged_states());
+        let offsite = backup.offsite.as_ref().filter(|_| self.status.state == ServerState::Serving);
+        self.findings.extend(offsite.and_then(OffsiteStatus::describe_problem));
         Self { backup, ..self }
     }
 }

@@ -50,6 +50,8 @@ pub struct LocalManifest {
     pub segments: Vec<SegmentListing>,
     /// The data stripes and pages that are missing or damaged. `segments` omits them.
     pub unreadable_stripes: BTreeSet<Hash>,
+    /// Those of `segments` that hold only attachments.
+    pub attachment_stripes: BTreeSet<Hash>,
 }
 
 impl LocalManifest {
@@ -69,7 +71,9 @@ impl LocalManifest {
         let required = manifest.list_stripes().required;
         unreadable_stripes.extend(required.into_iter().filter(|&hash| !is_readable(hash)));
         manifest.remove_lost_stripes(&unreadable_stripes);
-        Some(Self { segments: manifest.list_segments(), unreadable_stripes })
+        let attachment_stripes =
+            manifest.segments.iter().flat_map(|segment| segment.split_stripes().1).copied().collect();
+        Some(Self { segments: manifest.list_segments(), unreadable_stripes, attachment_stripes })
     }
 
     /// Returns the hash and size of `root` and of each stripe that its readable pages list. It reads no data stripe.

@@ -1,6 +1,7 @@
 //! The progress of a whole rebuild: the unsealed batches share the link with the archive's stripes.
 
 use pallas_wire::client_message::RestoreProgress;
+use pallas_wire::ids::LogPoint;
 use pallas_wire::time::Instant;
 
 use super::{Leadership, Phase};
@@ -8,6 +9,13 @@ use crate::archive::RestoreStatus;
 use crate::context::Context;
 
 impl Leadership {
+    /// Returns the end of the saved log, once the restore has finished.
+    pub fn get_saved_point(&self) -> Option<LogPoint> {
+        let saved = self.replicator.as_ref().filter(|_| self.is_restored())?.saved();
+        // An import seals writes without a batch.
+        Some(std::cmp::max_by_key(self.value().archive.sealed, saved, |end| end.write))
+    }
+
     pub(super) fn record_progress(&mut self, context: &Context) {
         if let Some(received_bytes) = context.archive.get_received_bytes() {
             let (transferred_bytes, _) = self.measure_tail_transfer();

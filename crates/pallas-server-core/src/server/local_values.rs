@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use pallas_codec::entry::WritePosition;
 use pallas_codec::hash::Hash;
-use pallas_wire::ids::Epoch;
+use pallas_wire::ids::{Epoch, LogPoint};
 use pallas_wire::register::branch::LostStripes;
 use pallas_wire::register::{RegisterValue, Version};
 
@@ -84,6 +84,11 @@ impl Server {
     /// Returns the server's epoch if the record store has every write saved in it and before it, even without a quorum.
     pub fn get_restored_epoch(&self) -> Option<Epoch> {
         self.leadership.as_ref().filter(|leadership| leadership.is_restored()).map(|leadership| leadership.epoch())
+    }
+
+    /// Returns the epoch of [`Self::get_restored_epoch`], and the end of its saved log.
+    pub fn get_saved_point(&self) -> Option<(Epoch, LogPoint)> {
+        self.leadership.as_ref().and_then(|leadership| Some((leadership.epoch(), leadership.get_saved_point()?)))
     }
 
     /// Iterates over the complete local values that are older than `value` and have another manifest, newest first.

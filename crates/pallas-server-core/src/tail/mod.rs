@@ -9,8 +9,8 @@ mod recovery;
 mod replicator;
 mod rounds;
 
-pub use self::batch::EncryptedBatch;
-pub(crate) use self::batch::{Batch, Chunk, LogBuilder, LoggedBatch, encode_large_write};
+pub(crate) use self::batch::{Batch, Chunk, LoggedBatch, encode_large_write};
+pub use self::batch::{EncryptedBatch, LogBuilder};
 pub(crate) use self::extent_reader::ExtentReader;
 pub use self::local_chain::LocalTail;
 pub(crate) use self::local_chain::{decrypt_batches, insert_local_batches};

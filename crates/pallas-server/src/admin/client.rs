@@ -18,6 +18,7 @@ use super::message::{AdminRequest, read_message, write_message};
 use super::socket::connect_socket;
 use super::{ExportSource, SegmentLayout};
 use crate::copy::CopySnapshot;
+use crate::copy::offsite::OffsiteUpdate;
 
 /// A connection to a running server. Every method blocks until the server has answered.
 pub struct AdminClient(UnixStream);
@@ -110,6 +111,11 @@ impl AdminClient {
     /// pull `damaged_stripes` from the devices again.
     pub fn take_copy_snapshot(&mut self, damaged_stripes: BTreeSet<Hash>) -> Result<CopySnapshot> {
         self.send_request(&AdminRequest::TakeCopySnapshot { damaged_stripes })
+    }
+
+    /// As [`Self::take_copy_snapshot`], as the signed objects of an off-site copy.
+    pub fn create_offsite_update(&mut self, damaged_stripes: BTreeSet<Hash>) -> Result<OffsiteUpdate> {
+        self.send_request(&AdminRequest::CreateOffsiteUpdate { damaged_stripes })
     }
 
     /// Answers `query` from the saved state. Before [`Self::begin_export`], it fails unless the server is serving.

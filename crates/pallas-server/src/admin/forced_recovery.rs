@@ -6,7 +6,7 @@ use pallas_server_core::{ServerState, ServerStatus};
 use pallas_wire::forced_recovery::{OrderWithRevocations, RecoveryRequest};
 
 use super::AdminClient;
-use super::error::Result;
+use super::error::{AdminError, Result};
 use super::message::AdminRequest;
 use crate::copy::CopyWriter;
 use crate::handle::ServerHandle;
@@ -33,6 +33,10 @@ impl AdminClient {
 
 /// Blocks on the disks of `copy`, whose seed directory may have been plugged in after the server's start.
 pub(super) async fn create_request(handle: &ServerHandle, copy: &CopyWriter) -> Result<RecoveryRequest> {
+    if let Some(obstacle) = copy.seed_obstacle.lock().clone() {
+        let advice = "repeat the command later, or restart the server without the seed to give up what only that has";
+        return Err(AdminError::Storage(format!("the seed is not ready: {obstacle}; {advice}")));
+    }
     let (local_values, seed_values) = (copy.list_local_values(), copy.list_seed_values());
     // Only a server with an epoch requests a rollback.
     let may_roll_back = handle.call(|server, _| server.get_state()).await? == ServerState::Restoring;

@@ -46,6 +46,7 @@ pub(super) enum AdminRequest {
     AdoptBranches(super::AdoptionOptions),
     CloseBranches,
     RequireClosedBranches,
+    CreateOffsiteUpdate { damaged_stripes: BTreeSet<Hash> },
     SetRestorePolicy(pallas_wire::status::archive::RestorePolicy),
     ApplyRekeyOrder(pallas_codec::rekey::RekeyOrder),
 }

@@ -50,11 +50,12 @@ impl AdminService {
         store: Arc<RecordStore>,
         archive: ArchiveExecutor,
         copy: CopyWriter,
+        backup: BackupSource,
         merge_policy: MergePolicy,
         server: ServerHandle,
     ) -> Self {
         Self {
-            backup: BackupSource::new(copy.clone(), store.clone(), server.clone()),
+            backup,
             reader: StoreReader::new(store.clone(), copy.clone(), server.clone()),
             eraser: Eraser::new(store.clone(), copy.clone(), ServingServer::new(server.clone())),
             branches: Branches { store: store.clone(), server: ServingServer::new(server.clone()) },
@@ -158,6 +159,9 @@ impl AdminService {
                 AdminRequest::BeginExport => send_response(stream, self.reader.begin_export()),
                 AdminRequest::TakeCopySnapshot { damaged_stripes } => {
                     send_response(stream, self.backup.take_snapshot(damaged_stripes).map_err(Into::into))
+                }
+                AdminRequest::CreateOffsiteUpdate { damaged_stripes } => {
+                    send_response(stream, self.backup.create_offsite_update(damaged_stripes).map_err(Into::into))
                 }
                 AdminRequest::CheckReadiness => send_response(stream, self.check_readiness()),
                 AdminRequest::BeginErasure { order, is_dry_run } => {

@@ -142,6 +142,12 @@ impl StripeFiles {
         target.sync_directory().and_then(|()| self.sync_directory())
     }
 
+    /// Makes `target`, which is on the same file system, keep the stripe even if this data directory deletes it.
+    pub fn link_stripe(&self, hash: Hash, target: &Self) -> io::Result<()> {
+        let name = FileId::Stripe(hash).format_name();
+        std::fs::hard_link(self.directory.join(&name), target.directory.join(&name))
+    }
+
     /// Durably deletes all other stripes and all fragments.
     pub fn retain_stripes(&self, hashes: &BTreeSet<Hash>) -> io::Result<()> {
         let is_retained = |id: &FileId| matches!(id, FileId::Stripe(hash) if hashes.contains(hash));

@@ -11,6 +11,7 @@ mod earlier_states;
 mod gaps;
 mod high_water_mark;
 mod local_states;
+pub mod offsite;
 mod other_history;
 mod reader;
 mod seed;
@@ -67,6 +68,8 @@ pub enum CopyError {
     OutputIsDataDirectory(PathBuf),
     #[error("{} holds a backup of another site or history; choose another directory", .0.display())]
     OtherHistory(PathBuf),
+    #[error("{} holds an off-site copy; name it in `backup_url`, or choose another directory", .0.display())]
+    OutputIsBucket(PathBuf),
     #[error("stripe {hash} in {} is missing or damaged", directory.display())]
     DamagedStripe { directory: PathBuf, hash: Hash },
     #[error(

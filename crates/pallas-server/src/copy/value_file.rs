@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 
 use super::batch_link::{LogRow, find_chain_end, list_chain_content};
 use super::batch_log::StoredBatch;
-use super::checked_file::{ReadError, append_checksum, decode_checked_file_with};
+use super::checked_file::{ReadError, append_checksum, decode_checked_file_with, strip_checksum};
 use super::high_water_mark::HighWaterMark;
 
 const FORMAT: Format = Format::new("a value file", 1);
@@ -123,7 +123,7 @@ impl ValueFile {
 
     pub fn get_name(&self) -> ValueName {
         let ValueSummary { genesis, version, last_batch, is_complete, .. } = self.summary;
-        let genesis_prefix = get_prefix(genesis);
+        let genesis_prefix = get_prefix(genesis.0);
         let (epoch, counter, last_batch) = (version.epoch.into(), version.counter, last_batch.0);
         ValueName { epoch, counter, is_complete, last_batch, genesis_prefix }
     }
@@ -172,6 +172,11 @@ impl ValueFile {
         Ok(Self { summary, encrypted_value, batches, rekey_orders, is_level_5: encoded[0] == LEVEL_5_FORMAT.version })
     }
 
+    /// The inverse of [`Self::encode`].
+    pub fn decode_contents(contents: &[u8]) -> Result<Self, DecodeError> {
+        Self::decode(strip_checksum(contents).ok_or_else(|| FORMAT.report_corruption("the checksum is wrong"))?)
+    }
+
     pub fn read(path: &Path) -> Result<Self, ReadError> {
         decode_checked_file_with(path, Self::decode)
     }
@@ -213,7 +218,7 @@ impl ValueName {
     }
 
     pub(super) fn is_other_branch_of(self, current: &RegisterValue) -> bool {
-        self.genesis_prefix == get_prefix(current.membership.genesis)
+        self.genesis_prefix == get_prefix(current.membership.genesis.0)
             && self.get_branch() != current.version().epoch.branch()
     }
 
@@ -233,8 +238,9 @@ impl ValueName {
     }
 }
 
-fn get_prefix(genesis: Hash) -> u32 {
-    u32::from_be_bytes(*genesis.0.first_chunk().expect("a hash has 32 bytes"))
+/// Returns the first bytes of a hash or key, which stand for it in names.
+pub(super) fn get_prefix(bytes: [u8; 32]) -> u32 {
+    u32::from_be_bytes(*bytes.first_chunk().expect("a hash has 32 bytes"))
 }
 
 impl fmt::Display for ValueName {

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, OnceLock, mpsc};
 
 use bytes::Bytes;
 use pallas_codec::entry::WritePosition;
@@ -13,11 +13,13 @@ use pallas_net::files::FileError;
 use pallas_server_core::local_copy::{LocalValue, ValueSummary};
 use pallas_server_core::{EncryptedBatch, Event, LocalTail};
 use pallas_wire::ids::{BatchPosition, BranchId, Epoch};
+use parking_lot::Mutex;
 
 use super::batch_link::LogRow;
 use super::batch_log::{BatchLog, StoredBatch};
 use super::earlier_states::{EarlierState, list_earlier_states};
 use super::high_water_mark::{MarkWriter, get_newest_version};
+use super::offsite::LogEvent;
 use super::other_history::move_other_histories;
 use super::seed::read_seed_states;
 use super::value_directory::ValueDirectory;
@@ -40,6 +42,16 @@ pub(crate) enum CopyCommand {
     },
 }
 
+#[derive(Clone, Default)]
+struct LogObserver(Arc<OnceLock<mpsc::Sender<LogEvent>>>);
+
+impl LogObserver {
+    fn send_event(&self, event: LogEvent) {
+        // The receiver is gone only while the process shuts down.
+        let _ = self.0.get().map(|sender| sender.send(event));
+    }
+}
+
 enum Task {
     Command(CopyCommand),
     Call(Box<dyn FnOnce(&mut LocalCopy) + Send>),
@@ -55,6 +67,9 @@ pub(crate) struct CopyWriter {
     unsalvaged_state_count: Arc<AtomicUsize>,
     /// Whether the seed directory may have a state of another branch that the register does not record yet.
     pub has_unrecorded_seed: Arc<AtomicBool>,
+    /// While the seed is a bucket that is not yet downloaded, the reason.
+    pub seed_obstacle: Arc<Mutex<Option<String>>>,
+    log_observer: LogObserver,
 }
 
 impl CopyWriter {
@@ -67,6 +82,14 @@ impl CopyWriter {
         let (tasks, receiver) = mpsc::channel();
         let mut copy =
             LocalCopy::open(data_directory, seed_directory.clone(), keyring.clone()).map_err(std::io::Error::other)?;
+        let log_observer = LogObserver::default();
+        let observer = log_observer.clone();
+        let on_event = move |event: Event| {
+            if let Event::BatchesLoaded(ciphertexts) = &event {
+                ciphertexts.iter().for_each(|ciphertext| observer.send_event(LogEvent::Batch(ciphertext.clone())));
+            }
+            on_event(event);
+        };
         std::thread::Builder::new().name("batch-log".into()).spawn(move || {
             while let Ok(first_task) = receiver.recv() {
                 let tasks = std::iter::once(first_task).chain(receiver.try_iter()).collect();
@@ -80,11 +103,30 @@ impl CopyWriter {
             seed_directory,
             keyring: keyring.clone(),
             unsalvaged_state_count: Arc::default(),
+            seed_obstacle: Arc::default(),
+            log_observer,
         })
     }
 
     pub fn submit(&self, command: CopyCommand) {
+        match &command {
+            CopyCommand::AppendBatch { ciphertext, .. } => {
+                self.log_observer.send_event(LogEvent::Batch(ciphertext.clone()))
+            }
+            CopyCommand::StoreValue(local) => {
+                let (epoch, end) = (local.summary.version.epoch, local.value.archive.sealed);
+                self.log_observer.send_event(LogEvent::Seal { epoch, end });
+            }
+            CopyCommand::LoadBatches { .. } => {}
+        }
         self.send_task(Task::Command(command));
+    }
+
+    /// Returns the receiver of every later batch and seal. Only one may exist.
+    pub(super) fn observe_log(&self) -> mpsc::Receiver<LogEvent> {
+        let (sender, receiver) = mpsc::channel();
+        self.log_observer.0.set(sender).expect("the log has one observer");
+        receiver
     }
 
     /// Returns a snapshot with every write that was saved before the call.

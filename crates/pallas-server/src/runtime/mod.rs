@@ -25,6 +25,7 @@ use self::store_worker::StoreWorker;
 use crate::admin::AdminService;
 use crate::copy::backup::schedule::BackupSchedule;
 use crate::copy::backup::source::BackupSource;
+use crate::copy::offsite::{BackupLocation, OffsiteOptions, OffsiteSchedule};
 use crate::disk_watchdog::DiskWatchdog;
 use crate::handle::ServerHandle;
 use crate::http::StatusSource;
@@ -36,9 +37,10 @@ pub struct ServerOptions {
     pub credential: Credential,
     pub data_directory: PathBuf,
     /// A backup or another server's data directory, which a restore uses like the server's own.
-    pub seed_directory: Option<PathBuf>,
+    pub seed: Option<BackupLocation>,
     /// Where to keep a current backup.
     pub backup_directory: Option<PathBuf>,
+    pub offsite: Option<OffsiteOptions>,
     pub network: ServerNetworkOptions,
     pub http_address: SocketAddr,
     /// Where to send signed site reports.
@@ -89,6 +91,7 @@ pub async fn run_server(options: ServerOptions, shutdown: impl Future<Output = (
         credential,
         data_directory,
         backup_directory,
+        offsite,
         network,
         http_address,
         report_url,
@@ -100,6 +103,7 @@ pub async fn run_server(options: ServerOptions, shutdown: impl Future<Output = (
     let genesis_file = GenesisFile::new(directory.path(), keyring.clone());
     let disk_watchdog = DiskWatchdog::new(directory.path());
     let merge_policy = archive_config.merge_policy;
+    let seal_interval = archive_config.seal_interval;
     let config = ServerConfig {
         site: credential.site().clone(),
         signing_key: credential.signing_key().clone(),
@@ -116,8 +120,9 @@ pub async fn run_server(options: ServerOptions, shutdown: impl Future<Output = (
 
     let (endpoint, network_events) = pallas_net::start_server(&credential, network)?;
     let (handle, calls) = ServerHandle::create();
-    let backup =
-        BackupSchedule::start(BackupSource::new(copy.clone(), store.clone(), handle.clone()), backup_directory)?;
+    let backup_source = BackupSource::new(copy.clone(), store.clone(), handle.clone(), credential.clone().into());
+    let offsite = OffsiteSchedule::start(&backup_source, offsite, seal_interval)?;
+    let backup = BackupSchedule::start(backup_source.clone(), backup_directory, offsite)?;
     let source = StatusSource {
         handle: handle.clone(),
         endpoint: endpoint.clone(),
@@ -127,7 +132,7 @@ pub async fn run_server(options: ServerOptions, shutdown: impl Future<Output = (
     };
     let http_address = crate::http::start_services(source, http_address, has_public_device_names, report_url).await?;
     DataDirectory::record_http_address(directory.path(), http_address);
-    AdminService::new(store, archive.clone(), copy.clone(), merge_policy, handle)
+    AdminService::new(store, archive.clone(), copy.clone(), backup_source, merge_policy, handle)
         .start_listener(directory.path())
         .with_context(|| format!("cannot create the admin socket in {}", data_directory.display()))?;
     tracing::info!(site = %credential.site().name, name = credential.name(), %http_address, "server started");

@@ -12,6 +12,7 @@ use pallas_server_core::Event;
 use super::{CompletionSender, DIRECTORY_FORMAT_VERSION, ServerOptions};
 use crate::archive::ArchiveExecutor;
 use crate::copy::CopyWriter;
+use crate::copy::offsite::{BackupLocation, Bucket, prepare_seed_directory, start_seed_download};
 use crate::http::serve_start_error;
 use crate::store::RecordStore;
 
@@ -48,9 +49,10 @@ impl ServerStorage {
     }
 
     fn open(options: &ServerOptions, sender: &CompletionSender) -> Result<Self> {
-        let (keyring, seed_directory) = (&options.credential.create_keyring()?, &options.seed_directory);
+        let keyring = &options.credential.create_keyring()?;
         let directory = DataDirectory::open(&options.data_directory, &options.credential, DIRECTORY_FORMAT_VERSION)?;
         let store = Arc::new(RecordStore::open(directory.join("records"), keyring)?);
+        let seed_directory = prepare_seed_directory(options.seed.as_ref(), directory.path())?;
         let (copy_sender, archive_sender) = (sender.clone(), sender.clone());
         let copy =
             CopyWriter::start(directory.path(), seed_directory.clone(), keyring, move |event| copy_sender.send(event))?;
@@ -62,6 +64,9 @@ impl ServerStorage {
             copy.clone(),
             move |event| archive_sender.send(Event::Archive(event)),
         )?;
+        if let Some(BackupLocation::Bucket(url)) = &options.seed {
+            start_seed_download(Bucket::open(url)?, options.credential.site().clone(), &copy)?;
+        }
         Ok(Self { directory, store, copy, archive })
     }
 }

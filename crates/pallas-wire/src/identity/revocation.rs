@@ -206,6 +206,16 @@ impl RevocationList {
         self.contains(peer.key) || peer.invitation.is_some_and(|key| self.contains(key))
     }
 
+    pub fn iter_revocations(&self) -> impl Iterator<Item = Revocation> {
+        self.0.groups.iter().flat_map(|SignerGroup { administrator, signatures }| {
+            signatures.iter().map(|(&key, &signature)| Revocation {
+                key,
+                administrator: administrator.clone(),
+                signature,
+            })
+        })
+    }
+
     pub fn keys(&self) -> impl Iterator<Item = PublicKey> {
         self.0.groups.iter().flat_map(|group| group.signatures.keys().copied())
     }

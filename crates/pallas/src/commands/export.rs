@@ -8,6 +8,7 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use pallas_codec::entry::WritePosition;
+use pallas_server::copy::offsite::BackupLocation;
 use pallas_wire::attachment::AttachmentKey;
 use pallas_wire::collection::{ATTACHMENT_COLLECTION, CHUNK_COLLECTION, is_reserved_collection};
 use pallas_wire::query::ChangeFilter;
@@ -24,9 +25,9 @@ const OUTPUT_BUFFER_BYTES: usize = 256 << 10;
 
 #[derive(Args, Debug)]
 pub struct ExportCommand {
-    /// Data directory of the running server. With --offline, that of a stopped server, or a backup
-    #[arg(long, value_name = "DIR")]
-    data_dir: PathBuf,
+    /// Data directory of the running server. With --offline, that of a stopped server, or the directory or URL of a backup
+    #[arg(long, value_name = "DIR", value_parser = super::backup::create_location_parser())]
+    data_dir: BackupLocation,
     /// Read the directory itself, with no server and no device, and change nothing in it. It needs space in TMPDIR
     #[arg(long, requires = "credential")]
     offline: bool,
@@ -79,12 +80,14 @@ impl ExportCommand {
 
     fn open_source(&self) -> Result<Source> {
         let source = match &self.credential {
-            Some(credential_path) => Source::open_directory(&self.data_dir, credential_path)?,
-            None => Source::connect(&self.data_dir)?,
+            Some(credential_path) => Source::open_copy(&self.data_dir, credential_path)?,
+            None => {
+                Source::connect(self.data_dir.get_directory().context("a URL needs --offline and --credential FILE")?)?
+            }
         };
         if let gaps @ [_, ..] = source.list_gaps() {
             let causes = Vec::from_iter(gaps.iter().map(ToString::to_string)).join(", and ");
-            let message = format!("the copy in {} is incomplete: {causes}", self.data_dir.display());
+            let message = format!("the copy in {} is incomplete: {causes}", self.data_dir);
             ensure!(self.allow_incomplete, "{message}; use another copy, or pass --allow-incomplete");
             eprintln!("warning: {message}; records may be missing or outdated");
         }

@@ -12,6 +12,7 @@ mod import;
 mod invite;
 mod network_options;
 mod rekey;
+mod replica;
 mod restore;
 mod revocation_target;
 mod revoke;
@@ -50,6 +51,9 @@ pub enum Command {
     /// Create a fleet, and see the state of its sites
     #[command(subcommand)]
     Fleet(fleet::FleetCommand),
+    /// Keep a SQL database at headquarters current with the sites' off-site copies
+    #[command(subcommand)]
+    Replica(replica::ReplicaCommand),
     /// Create a site, and start its history
     #[command(subcommand)]
     Site(site::SiteCommand),
@@ -93,6 +97,7 @@ impl Command {
             Self::Backup(command) => command.run(),
             Self::Restore(command) => command.run(),
             Self::Fleet(command) => command.run(),
+            Self::Replica(command) => command.run(),
             Self::Site(command) => command.run(),
             Self::Credential(command) => command.run(),
             Self::Device(arguments) => arguments.run(),

@@ -5,7 +5,9 @@ use std::path::PathBuf;
 
 use bytesize::ByteSize;
 use clap::Args;
+use clap::builder::TypedValueParser;
 use pallas_net::Credential;
+use pallas_server::copy::offsite::{BackupLocation, BucketUrl, OffsiteOptions};
 use pallas_server::runtime::{ServerOptions, run_server};
 use pallas_server_core::archive::ArchiveConfig;
 use pallas_server_core::merge_policy::MergePolicy;
@@ -25,12 +27,18 @@ pub struct ServeCommand {
     /// Directory for the server's data. The server fetches whatever it lacks from the devices
     #[arg(long, value_name = "DIR")]
     data_dir: PathBuf,
-    /// Backup or copy of a server's data directory. A rebuild or a forced recovery takes what it can from it
-    #[arg(long, value_name = "DIR", value_parser = super::backup::create_directory_parser())]
-    seed_dir: Option<PathBuf>,
+    /// Directory or URL of a backup, or a copy of a data directory. A rebuild or a forced recovery takes what it can from it
+    #[arg(long, value_name = "DIR", value_parser = super::backup::create_location_parser())]
+    seed_dir: Option<BackupLocation>,
     /// Keep a current backup in this directory, such as one on a USB disk. Its parent must exist
-    #[arg(long, value_name = "DIR", value_parser = super::backup::create_directory_parser())]
+    #[arg(long, value_name = "DIR", value_parser = create_directory_parser())]
     backup_dir: Option<PathBuf>,
+    /// Keep a current off-site copy at s3://BUCKET/PREFIX or file:///PATH. The AWS_* variables give the endpoint and keys
+    #[arg(long, value_name = "URL")]
+    backup_url: Option<BucketUrl>,
+    /// Largest volume that --backup-url may transfer in one day of UTC [default: no limit]
+    #[arg(long, value_name = "SIZE", requires = "backup_url")]
+    backup_daily_budget: Option<ByteSize>,
     /// During a rebuild, serve records before attachments are copied or verified. Those may answer `restoring`
     #[arg(long)]
     defer_attachments: bool,
@@ -88,7 +96,10 @@ impl ServeCommand {
         let options = ServerOptions {
             credential: Credential::load(&self.credential, Role::Server)?,
             data_directory: self.data_dir,
-            seed_directory: self.seed_dir,
+            seed: self.seed_dir,
+            offsite: self
+                .backup_url
+                .map(|url| OffsiteOptions { url, daily_budget_bytes: self.backup_daily_budget.map(|size| size.0) }),
             backup_directory: self.backup_dir,
             network: self.network.into(),
             http_address: self.http,
@@ -98,4 +109,11 @@ impl ServeCommand {
         };
         tokio::runtime::Runtime::new()?.block_on(async { run_server(options, wait_for_shutdown_signal()?).await })
     }
+}
+
+fn create_directory_parser() -> impl TypedValueParser<Value = PathBuf> {
+    super::backup::create_location_parser().try_map(|location| match location {
+        BackupLocation::Directory(path) => Ok(path),
+        BackupLocation::Bucket(_) => Err("expected the path of a directory; an off-site copy belongs in --backup-url"),
+    })
 }

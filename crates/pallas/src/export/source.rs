@@ -8,16 +8,18 @@ use pallas_codec::entry::{LogEntry, WritePosition};
 use pallas_net::Credential;
 use pallas_server::admin::{AdminClient, AdminError, ExportSource};
 use pallas_server::copy::backup::{EARLIER_STATES_WARNING, PARTIAL_TRANSFER_WARNING, lock_for_reading};
+use pallas_server::copy::offsite::{BackupLocation, Bucket, download_backup};
 use pallas_server::copy::{CopyGap, CopyReader, CopySnapshot};
 use pallas_server::store::HistoryScan;
 use pallas_wire::query::{ChangeFilter, Query, QueryAnswer};
+use tempfile::TempDir;
 
 /// Returns the next entries of a history, or none at its end.
 type PageReader = Box<dyn FnMut(&mut Source) -> Result<Vec<LogEntry>>>;
 
 pub enum Source {
     Server { client: AdminClient, source: ExportSource },
-    Directory { reader: Box<CopyReader>, _lock: File },
+    Directory { reader: Box<CopyReader>, _lock: File, _download: Option<TempDir> },
 }
 
 impl Source {
@@ -28,9 +30,17 @@ impl Source {
         Ok(Self::Server { source: client.begin_export()?, client })
     }
 
-    pub fn open_directory(directory: &Path, credential_path: &Path) -> Result<Self> {
-        let (keyring, _lock) =
-            (Credential::load_with_data_key(credential_path)?.create_keyring()?, lock_for_reading(directory)?);
+    pub fn open_copy(location: &BackupLocation, credential_path: &Path) -> Result<Self> {
+        let (credential, mut _download) = (Credential::load_with_data_key(credential_path)?, None);
+        let directory = match location {
+            BackupLocation::Directory(directory) => directory,
+            BackupLocation::Bucket(url) => {
+                let directory = _download.insert(TempDir::with_prefix("pallas-download-")?).path();
+                download_backup(&Bucket::open(url)?, Some(credential.site()), directory, |_| false)?;
+                directory
+            }
+        };
+        let (keyring, _lock) = (credential.create_keyring()?, lock_for_reading(directory)?);
         let snapshot = CopySnapshot::read_directory(directory, Some(&keyring))?;
         if snapshot.is_partial_transfer {
             eprintln!("{PARTIAL_TRANSFER_WARNING}");
@@ -39,7 +49,7 @@ impl Source {
             eprintln!("{EARLIER_STATES_WARNING}");
         }
         let reader = CopyReader::open(&snapshot, directory, &keyring, &std::env::temp_dir())?;
-        Ok(Self::Directory { reader: Box::new(reader), _lock })
+        Ok(Self::Directory { reader: Box::new(reader), _lock, _download })
     }
 
     pub fn lacks_quorum(&self) -> bool {

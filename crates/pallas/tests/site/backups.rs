@@ -46,8 +46,8 @@ fn a_backup_warns_of_a_directory_in_memory_and_refuses_a_url() {
     let output = site.create_command(&arguments).output().unwrap();
     assert!(output.status.success() && String::from_utf8_lossy(&output.stderr).contains("is in memory"), "{output:?}");
 
-    site.assert_command_fails("backup --data-dir primary --output s3://bucket/north", "but got a URL");
-    site.assert_command_fails("serve --data-dir spare --backup-dir s3://bucket/north", "but got a URL");
+    site.assert_command_fails("backup --data-dir primary --output s3://", "expected a URL");
+    site.assert_command_fails("serve --data-dir spare --backup-dir s3://bucket/north", "belongs in --backup-url");
     assert!(!site.get_path("s3:").exists());
 }
 

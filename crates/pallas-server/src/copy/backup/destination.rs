@@ -40,8 +40,8 @@ enum Location {
 
 type Locations = BTreeMap<PathBuf, Location>;
 
-pub(super) struct Destination {
-    path: PathBuf,
+pub(in crate::copy) struct Destination {
+    pub path: PathBuf,
     mount_point: PathBuf,
     pub is_on_server_disk: bool,
     pub is_in_memory: bool,
@@ -90,13 +90,14 @@ impl Destination {
             locations.insert(self.path.clone(), location);
         });
     }
+}
 
-    pub fn record_old_states(&self, data_directory: &Path, has_old_states: bool) {
-        update_json(&data_directory.join(OLD_STATES_FILE), |paths: &mut BTreeSet<PathBuf>| {
-            paths.remove(&self.path);
-            paths.extend(has_old_states.then(|| self.path.clone()));
-        });
-    }
+/// `location` is the absolute path or the URL of a backup.
+pub(in crate::copy) fn record_old_states(data_directory: &Path, location: PathBuf, has_old_states: bool) {
+    update_json(&data_directory.join(OLD_STATES_FILE), |paths: &mut BTreeSet<PathBuf>| {
+        paths.remove(&location);
+        paths.extend(has_old_states.then_some(location));
+    });
 }
 
 /// Lists the backups whose last update kept a state that no erasure reaches: the previous one for lack of space, or one
@@ -156,7 +157,7 @@ fn read_json<T: Default + DeserializeOwned>(path: &Path) -> T {
     serde_json::from_slice(&std::fs::read(path).unwrap_or_default()).unwrap_or_default()
 }
 
-pub(super) fn record_backup_time(data_directory: &Path, time: SystemTime) {
+pub(in crate::copy) fn record_backup_time(data_directory: &Path, time: SystemTime) {
     let text = convert_to_unix_time(time).to_string();
     if let Err(error) = files::replace_file(&data_directory.join(BACKUP_TIME_FILE), text.as_bytes()) {
         tracing::warn!(%error, "the status will not show the age of this backup");

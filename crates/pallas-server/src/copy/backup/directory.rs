@@ -17,6 +17,7 @@ use crate::archive::StripeFiles;
 use crate::copy::backup_label::BackupLabel;
 use crate::copy::checked_file::{ReadError, read_checked_file};
 use crate::copy::high_water_mark::HighWaterMark;
+use crate::copy::offsite::has_signed_values;
 use crate::copy::transfer::{list_transfer_files, read_earlier_stripes, write_earlier_stripes, write_state_marks};
 use crate::copy::value_directory::ValueDirectory;
 use crate::copy::value_file::ValueFile;
@@ -40,6 +41,9 @@ impl<'a> BackupDirectory<'a> {
     pub fn open(path: &'a Path, snapshot: &CopySnapshot) -> Result<Self, CopyError> {
         if DataDirectory::is_bound(path) {
             return Err(CopyError::OutputIsDataDirectory(path.into()));
+        }
+        if has_signed_values(path) {
+            return Err(CopyError::OutputIsBucket(path.into()));
         }
         files::create_private_directory(path)?;
         let lock = lock_directory(path, File::lock)?;

@@ -15,16 +15,20 @@ use std::fs::File;
 use std::path::Path;
 
 use pallas_codec::entry::WritePosition;
+use pallas_codec::hash::Hash;
 use pallas_net::DataDirectory;
 use pallas_net::files::FileError;
 use serde::Serialize;
 
-pub(super) use self::destination::BACKUP_TIME_FILE;
+pub(super) use self::destination::{BACKUP_TIME_FILE, Destination, record_backup_time, record_old_states};
 pub use self::destination::{Trigger, list_backups_with_old_states};
+pub(super) use self::verification::summarize_verified_state;
 pub use self::verification::verify_backup;
 pub use self::writer::BackupWriter;
+pub(super) use self::writer::{REPAIR_POLL_INTERVAL, REPAIR_TIMEOUT};
 use super::CopyError;
 use super::value_file::ValueFile;
+use crate::archive::StripeFiles;
 
 pub const PARTIAL_TRANSFER_WARNING: &str =
     "warning: this copy has only part of the backup's newest state, so an older state is used; repeat the transfer";
@@ -49,7 +53,7 @@ pub struct BackupSummary {
 }
 
 impl BackupSummary {
-    fn new(ValueFile { summary, .. }: &ValueFile) -> Self {
+    pub(super) fn new(ValueFile { summary, .. }: &ValueFile) -> Self {
         let (sealed_position, stripe_count) = (summary.sealed_position, summary.stripes.required.len());
         Self { sealed_position, last_position: summary.last_write, stripe_count, ..Self::default() }
     }
@@ -60,6 +64,10 @@ impl BackupSummary {
             None => format!("{}, and the unsealed writes after it", self.sealed_position.0),
         }
     }
+}
+
+pub fn has_intact_stripe(directory: &Path, hash: Hash) -> bool {
+    StripeFiles::open_seed(directory).verify_on_disk(hash).unwrap_or(false)
 }
 
 /// Keeps writers out of a backup or a stopped server's data directory until the result is dropped.

@@ -13,6 +13,7 @@ use super::destination::read_backup_time;
 use super::source::{BackupSource, exchange_destinations};
 use super::{BackupWriter, Trigger};
 use crate::copy::backup_label::BackupLabel;
+use crate::copy::offsite::OffsiteSchedule;
 use crate::copy::{CopyError, CopyWriter};
 use crate::handle::{ServerHandle, ServerStopped};
 
@@ -32,18 +33,24 @@ pub struct BackupSchedule {
     copy: CopyWriter,
     server: ServerHandle,
     started_at: Instant,
+    offsite: Option<OffsiteSchedule>,
     /// The result of the last update. It has no age.
     status: Arc<Mutex<BackupStatus>>,
 }
 
 impl BackupSchedule {
     /// Without `backup_directory`, it only reports the backups of `pallas backup`.
-    pub fn start(source: BackupSource, backup_directory: Option<PathBuf>) -> std::io::Result<Self> {
+    pub fn start(
+        source: BackupSource,
+        backup_directory: Option<PathBuf>,
+        offsite: Option<OffsiteSchedule>,
+    ) -> std::io::Result<Self> {
         let status = BackupStatus { is_scheduled: backup_directory.is_some(), ..BackupStatus::default() };
         let schedule = Self {
             copy: source.copy.clone(),
             server: source.server.clone(),
             started_at: Instant::now(),
+            offsite,
             status: Arc::new(status.into()),
         };
         if let Some(directory) = backup_directory {
@@ -68,14 +75,18 @@ impl BackupSchedule {
             has_stopped: site.is_scheduled && !own.is_scheduled,
             unsalvaged_state_count: self.copy.get_unsalvaged_state_count(),
             is_future_dated: site.unix_time.is_some_and(is_future),
+            offsite: self.offsite.as_ref().map(OffsiteSchedule::get_status),
             ..self.status.lock().clone()
         })
     }
 
     /// Returns this server's record, and the site's, which may be that of an earlier server.
     async fn update_site_notes(&self) -> Result<(BackupRecord, BackupRecord), ServerStopped> {
-        let unix_time = read_backup_time(&self.copy.data_directory).map(convert_to_unix_time);
-        let own = BackupRecord { is_scheduled: self.status.lock().is_scheduled, unix_time };
+        let has_directory = self.status.lock().is_scheduled;
+        // The off-site copy counts as the site's backup, but must not hide an outdated `backup_dir`.
+        let offsite_time = self.offsite.as_ref().and_then(OffsiteSchedule::get_current_time).filter(|_| !has_directory);
+        let unix_time = read_backup_time(&self.copy.data_directory).max(offsite_time).map(convert_to_unix_time);
+        let own = BackupRecord { is_scheduled: has_directory || self.offsite.is_some(), unix_time };
         let site =
             self.server.call(move |server, _| server.update_site_notes(convert_to_unix_time(SystemTime::now()), own));
         Ok((own, site.await?))

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::io::ErrorKind;
 use std::path::Path;
 
+use pallas_codec::hash::Hash;
 use pallas_net::files::FileError;
 
 use super::{BackupSummary, lock_for_reading};
@@ -29,15 +30,10 @@ pub fn verify_backup(directory: &Path) -> Result<BackupSummary, CopyError> {
             _ => damaged = Some(hash),
         }
     }
-    let newest = snapshot.find_newest_complete_value(directory);
-    if let Ok(newest) = newest {
-        let gaps = snapshot.list_gaps_of(newest, newest.summary.stripes.required.difference(&intact).count());
-        if !gaps.is_empty() {
-            let restorable = snapshot.iter_newest_branch().find(|file| file.has_all_stripes(&intact));
-            let restorable = restorable.map(|file| Box::new(BackupSummary::new(file)));
-            return Err(CopyError::IncompleteBackup { directory: directory.into(), gaps, restorable });
-        }
-    }
+    let summary = match summarize_verified_state(&snapshot, directory, &intact) {
+        Err(error @ CopyError::IncompleteBackup { .. }) => return Err(error),
+        result => result,
+    };
     if let Some(path) = snapshot.damaged_values.first() {
         return Err(CopyError::DamagedFile(path.clone()));
     }
@@ -51,9 +47,25 @@ pub fn verify_backup(directory: &Path) -> Result<BackupSummary, CopyError> {
             Ok(_) | Err(ReadError::Missing) => {}
         }
     }
-    let newest = newest?;
+    let summary = summary?;
     if let Some(&hash) = (&retained - &intact).intersection(&read_earlier_stripes(directory)).next() {
         return Err(CopyError::LostEarlierStripe { directory: directory.into(), hash });
+    }
+    Ok(summary)
+}
+
+/// Fails unless the newest state of `snapshot` has every write, given the `intact` stripes of `directory`.
+pub(in crate::copy) fn summarize_verified_state(
+    snapshot: &CopySnapshot,
+    directory: &Path,
+    intact: &BTreeSet<Hash>,
+) -> Result<BackupSummary, CopyError> {
+    let newest = snapshot.find_newest_complete_value(directory)?;
+    let gaps = snapshot.list_gaps_of(newest, newest.summary.stripes.required.difference(intact).count());
+    if !gaps.is_empty() {
+        let restorable = snapshot.iter_newest_branch().find(|file| file.has_all_stripes(intact));
+        let restorable = restorable.map(|file| Box::new(BackupSummary::new(file)));
+        return Err(CopyError::IncompleteBackup { directory: directory.into(), gaps, restorable });
     }
     // A later epoch may have discarded some of the batches.
     let tail = &snapshot.find_tail_value(newest).summary;

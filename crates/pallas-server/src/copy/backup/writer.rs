@@ -11,7 +11,7 @@ use pallas_codec::hash::Hash;
 use pallas_net::files::FileError;
 
 use super::BackupSummary;
-use super::destination::{Destination, Trigger, record_backup_time};
+use super::destination::{Destination, Trigger, record_backup_time, record_old_states};
 use super::directory::BackupDirectory;
 use super::stripe_checks::StripeChecks;
 use crate::archive::StripeFiles;
@@ -19,8 +19,8 @@ use crate::copy::transfer::read_earlier_stripes;
 use crate::copy::{CopyError, CopyGap, CopySnapshot, count_earlier_states};
 
 /// How long a running server may take to pull one of its damaged stripes from the devices.
-const REPAIR_TIMEOUT: Duration = Duration::from_secs(20);
-const REPAIR_POLL_INTERVAL: Duration = Duration::from_millis(200);
+pub(in crate::copy) const REPAIR_TIMEOUT: Duration = Duration::from_secs(20);
+pub(in crate::copy) const REPAIR_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 pub struct BackupWriter<'a> {
     data_directory: &'a Path,
@@ -93,7 +93,7 @@ impl<'a> BackupWriter<'a> {
             result = self.write_state(&mut backup, &snapshot);
         }
         let earlier_state_count = count_earlier_states(&backup.values.values);
-        destination.record_old_states(self.data_directory, earlier_state_count > 0 || is_disk_full(&result));
+        record_old_states(self.data_directory, destination.path, earlier_state_count > 0 || is_disk_full(&result));
         if is_disk_full(&result) {
             let missing_bytes = backup.sum_missing_bytes(&snapshot, &StripeFiles::open_seed(self.data_directory));
             let (directory, has_erased_values) = (self.output_directory.into(), backup.has_erased_values(&snapshot));

@@ -40,6 +40,8 @@ pub fn wait_until(description: &str, mut predicate: impl FnMut() -> bool) {
 pub struct Site {
     root: TempDir,
     ports: PortAllocator,
+    /// The site of the credentials that are issued next.
+    pub name: &'static str,
     /// The `pallas` program of the commands and nodes that are created next.
     pub program: PathBuf,
     /// The addresses that every device probes.
@@ -53,6 +55,7 @@ impl Site {
         let mut site = Self {
             root: TempDir::with_prefix("pallas-test-").unwrap(),
             ports: PortAllocator::default(),
+            name: "north",
             program: env!("CARGO_BIN_EXE_pallas").into(),
             server_addresses: Vec::new(),
             server_count: 0,
@@ -153,7 +156,8 @@ impl Site {
 
     pub fn issue_credential(&self, role: &str, name: &str) {
         self.run_command(&format!(
-            "credential issue --fleet-dir fleet --site north --role {role} --name {name} --output {name}.credential"
+            "credential issue --fleet-dir fleet --site {} --role {role} --name {name} --output {name}.credential",
+            self.name
         ));
     }
 
