@@ -11,7 +11,7 @@
 
 pub mod acceptor;
 mod attachments;
-mod block_encoding;
+mod block_jobs;
 mod cache;
 mod client;
 mod error;
@@ -52,7 +52,7 @@ use rand::Rng;
 
 use self::attachments::OpenUploads;
 pub use self::attachments::{UploadPart, UploadState, UploadStep};
-pub use self::block_encoding::{BlockJob, EncodedBlock};
+pub use self::block_jobs::{BlockJob, BlockResult};
 pub use self::client::Client;
 pub use self::error::ClientError;
 pub use self::idempotency::REMEMBERED_IDEMPOTENCY_KEY_COUNT;
@@ -72,7 +72,7 @@ pub enum Input {
     Message { connection: ConnectionId, message: ServerMessage },
     Disconnected { connection: ConnectionId },
     PowerChanged { is_charging: bool },
-    BlockEncoded(EncodedBlock),
+    BlockJobFinished(BlockResult),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -147,7 +147,7 @@ impl Device {
                 }
             }
             Input::Disconnected { connection } => self.acceptor.on_disconnected(connection),
-            Input::BlockEncoded(encoded) => self.client.handle_encoded_block(encoded),
+            Input::BlockJobFinished(result) => self.client.handle_block_result(result),
             Input::PowerChanged { is_charging } => {
                 self.is_charging = is_charging;
                 self.reported_space = None;

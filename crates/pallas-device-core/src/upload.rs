@@ -9,7 +9,7 @@ use pallas_wire::write::{MAX_UNREQUESTED_WRITE_BYTES, Receipt};
 use pallas_wire::write_block::{MAX_BLOCK_RAW_BYTES, MAX_BLOCK_WRITE_COUNT};
 
 use super::outbox::Outbox;
-use crate::block_encoding::{BlockJob, EncodedBlock};
+use crate::block_jobs::{BlockJob, EncodedBlock};
 use crate::storage::{Storage, StorageError};
 
 /// Smaller than a typical credit, so that the server saves one offer while the next is in transit.
@@ -236,7 +236,7 @@ impl Upload {
             envelopes.push(envelope);
         }
         self.block_end_index = self.block_end_index.max(start_index + envelopes.len() as u64);
-        self.block_job = (max_count > 0).then_some(BlockJob { start_index, envelopes, max_bytes });
+        self.block_job = (max_count > 0).then(|| BlockJob::encode_writes(start_index, envelopes, max_bytes));
         Ok(())
     }
 

@@ -17,7 +17,7 @@ use pallas_wire::write_block::{DecodedBlock, WriteBlock};
 
 use crate::archive::{ArchiveEffect, ArchiveEvent};
 use crate::local_copy::LocalValue;
-use crate::service::FrameJob;
+use crate::service::{FrameJob, SnapshotJob, SnapshotResult};
 
 #[derive(Clone, Debug)]
 pub enum Event {
@@ -125,6 +125,8 @@ pub enum StoreEffect {
     },
     /// Like [`Self::Answer`], it need observe only the completed effects.
     BuildFrames(Box<FrameJob>),
+    /// Read or encode a page of a snapshot. It may run in any order, and observes what [`Self::Answer`] does.
+    Snapshot(Box<SnapshotJob>),
 }
 
 #[derive(Clone, Debug)]
@@ -166,6 +168,7 @@ pub enum StoreEvent {
         answer: ReadAnswer,
     },
     FramesBuilt(Box<FrameJob>),
+    Snapshot(Box<SnapshotResult>),
 }
 
 /// A search for the receipts of `write_ids`. The driver returns it unchanged.

@@ -33,7 +33,7 @@ pub use self::effect::{Effect, Event, ReceiptLookup, StopReason, StoreEffect, St
 pub use self::membership::presence::BackupRecord;
 pub use self::saved_log::{SavedLog, run_store_effect};
 pub use self::server::{AdministrationError, Server};
-pub use self::service::FrameJob;
+pub use self::service::{FrameJob, SnapshotJob, SnapshotResult};
 pub use self::tail::EncryptedBatch;
 pub use self::tail::{LocalTail, LogBuilder};
 pub use pallas_wire::status::{

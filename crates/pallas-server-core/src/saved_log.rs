@@ -85,6 +85,7 @@ pub fn run_store_effect<Log: SavedLog>(log: &mut Log, effect: StoreEffect) -> Re
             log.build_frames(&mut job);
             StoreEvent::FramesBuilt(job)
         }
+        StoreEffect::Snapshot(job) => StoreEvent::Snapshot(Box::new(job.run(log)?)),
         StoreEffect::FindReceipts(lookup) => {
             StoreEvent::ReceiptsFound { receipts: log.find_receipts(&lookup.write_ids)?, lookup }
         }

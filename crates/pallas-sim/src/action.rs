@@ -33,7 +33,7 @@ pub(crate) enum ServerTask {
 pub(crate) enum DeviceTask {
     Timer,
     FinishFsync,
-    EncodeBlock(pallas_device_core::BlockJob),
+    RunBlockJob(pallas_device_core::BlockJob),
 }
 
 pub(crate) enum NetworkAction {

@@ -17,6 +17,7 @@ use crate::erasure::{BranchPosition, InformedWrites, UntaggedPosition};
 use crate::ids::BranchId;
 use crate::push::{FollowSet, FrameReceipt, PushFrame};
 use crate::query::{Query, QueryAnswer};
+use crate::snapshot::{SnapshotReceipt, SnapshotReply};
 use crate::transport::Priority;
 use crate::untagged_producers::UntaggedProducers;
 use crate::write::{Receipt, Write};
@@ -125,6 +126,8 @@ pub enum ClientRequest {
     FrameReceived(FrameReceipt),
     /// Makes the next frame due, even if it is empty.
     RequestFrame,
+    /// Answers each [`ClientReply::Snapshot`] with a part. From release 0.5.
+    SnapshotReceipt(SnapshotReceipt),
 }
 
 impl ClientRequest {
@@ -136,6 +139,8 @@ impl ClientRequest {
             Self::LegacyOffer { writes, .. } if writes.iter().any(Write::needs_credit_request) => Priority::Bulk,
             Self::Turn { .. } | Self::BlockTurn { .. } | Self::LegacyTurn { .. } => Priority::Granted,
             Self::ContentTurn { .. } => Priority::Granted,
+            // It ends a turn.
+            Self::SnapshotReceipt(_) => Priority::Control,
             _ => Priority::Write,
         }
     }
@@ -233,6 +238,8 @@ pub enum ClientReply {
     ContentDeclined,
     /// From release 0.5.
     Frame(PushFrame),
+    /// Belongs to the [`Query::Snapshot`] with this read id, unless a [`Self::Read`] refuses that. From release 0.5.
+    Snapshot(u64, SnapshotReply),
 }
 
 /// How often a device on a congested link may start an *exchange*, in which it sends all its waiting requests together.
@@ -262,6 +269,7 @@ impl ClientReply {
     pub fn priority(&self) -> Priority {
         match self {
             Self::Read { .. } | Self::Frame(_) => Priority::Write,
+            Self::Snapshot(_, SnapshotReply::Part(_)) => Priority::Granted,
             _ => Priority::Control,
         }
     }

@@ -26,6 +26,7 @@ pub mod query;
 pub mod quorum;
 pub mod register;
 pub mod simulation;
+pub mod snapshot;
 pub mod status;
 pub mod stripe;
 pub mod system_record;

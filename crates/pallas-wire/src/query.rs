@@ -5,6 +5,7 @@ use pallas_codec::entry::{LogEntry, RecordKey, WriteId, WritePosition};
 use serde::{Deserialize, Serialize};
 
 use crate::index::{IndexCondition, IndexCursor, IndexDefinition, InvalidOperand};
+use crate::snapshot::SnapshotQuery;
 use crate::write::Receipt;
 
 /// The server clamps a query's `limit` to between 1 and this count.
@@ -65,6 +66,9 @@ pub enum Query {
     Updates { selection: Selection, after: WritePosition, limit: u32 },
     /// Yields [`QueryResult::Collections`]: the collections that have a log entry, in order.
     Collections { after: Option<String>, limit: u32 },
+    /// Starts a [snapshot](crate::snapshot), whose slices are the answers of a list or index query, or
+    /// [`QueryResult::ChangedRecords`]. From release 0.5.
+    Snapshot(Box<SnapshotQuery>),
 }
 
 /// The default passes every entry but those of [`crate::collection::UNLISTED_COLLECTIONS`].
@@ -137,6 +141,19 @@ pub enum QueryResult {
     Updates(Page<RecordUpdate, WritePosition>, Option<IndexDefinition>),
     Conflicts(Page<Conflict, WritePosition>),
     Collections(Page<String, String>),
+    /// As [`Self::Updates`], in id order.
+    ChangedRecords(Page<RecordUpdate, String>, Option<IndexDefinition>),
+}
+
+impl QueryResult {
+    /// Returns the definition of the index that has selected the records.
+    pub fn get_index(&self) -> Option<&IndexDefinition> {
+        match self {
+            Self::Matches(_, index) => Some(index),
+            Self::Updates(_, index) | Self::ChangedRecords(_, index) => index.as_ref(),
+            _ => None,
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

@@ -160,6 +160,8 @@ pub enum RareState {
     DeletionAboveFloorRefused,
     UnreadableOutboxEntry,
     ReadOvertakenByRelease,
+    /// A slice of a snapshot had to wait for a fetch or for space.
+    SliceRetried,
     LargeAnswerRefused,
 }
 

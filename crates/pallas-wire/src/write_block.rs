@@ -21,7 +21,7 @@ pub const MAX_BLOCK_RAW_BYTES: usize = 3 << 20;
 pub const MAX_BLOCK_WRITE_COUNT: usize = 4_096;
 
 /// Below this raw size, the columnar layout is slow and gains nothing.
-const MIN_COLUMNAR_BYTES: usize = 64 << 10;
+pub(crate) const MIN_COLUMNAR_BYTES: usize = 64 << 10;
 
 /// Moves the id, time, keys, operations and values of `write` to the end of `entries`, under the author `device`.
 pub fn extract_entries(write: &mut Write, device: Arc<str>, entries: &mut Vec<LogEntry>) {

@@ -14,7 +14,7 @@ use crate::outbox::load_receipt_position;
 use crate::rows::load_row_with;
 use crate::storage::{Storage, StorageError, Table};
 
-pub(super) const FORMAT: Format = Format::new("a row of the device's cache", 4);
+pub(super) const FORMAT: Format = Format::new("a row of the device's cache", 5);
 
 pub(super) fn load_entry_row(
     storage: &dyn Storage,
@@ -22,8 +22,13 @@ pub(super) fn load_entry_row(
     key: &[u8],
 ) -> Result<Option<CacheEntry>, StorageError> {
     let row = load_row_with(storage, table, key, |encoded| {
-        let migrations = [migrate::<CacheEntryV1, _>, migrate::<CacheEntryV2, _>, migrate::<CacheEntryV2, _>];
-        let is_migrated = usize::from(FORMAT.split_version(encoded)?.0) <= migrations.len();
+        let migrations = [
+            migrate::<CacheEntryV1, _>,
+            migrate::<CacheEntryV2, _>,
+            migrate::<CacheEntryV2, _>,
+            migrate::<CacheEntry, _>,
+        ];
+        let is_migrated = FORMAT.split_version(encoded)?.0 < 4;
         Ok((FORMAT.decode_migrating(encoded, &migrations)?, is_migrated))
     })?;
     row.map(|(entry, is_migrated)| if is_migrated { derive_missing_fields(storage, entry) } else { Ok(entry) })
@@ -45,8 +50,9 @@ fn derive_missing_fields(storage: &dyn Storage, mut entry: CacheEntry) -> Result
 
 pub(super) fn load_progress_row(storage: &dyn Storage, key: &[u8]) -> Result<Option<Progress>, StorageError> {
     load_row_with(storage, Table::Subscribed, key, |encoded| {
-        FORMAT
-            .decode_migrating(encoded, &[migrate::<ProgressV1, _>, migrate::<ProgressV2, _>, migrate::<ProgressV2, _>])
+        let migrations =
+            [migrate::<ProgressV1, _>, migrate::<ProgressV2, _>, migrate::<ProgressV2, _>, migrate::<Progress, _>];
+        FORMAT.decode_migrating(encoded, &migrations)
     })
 }
 

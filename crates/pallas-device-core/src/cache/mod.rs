@@ -38,7 +38,7 @@ pub(super) use self::row_index::MAX_INDEX_COUNT;
 use self::row_index::RowIndex;
 use self::scan::Scan;
 pub(super) use self::selector::{PageRange, Selector, create_id_row};
-pub(super) use self::subscription::{Phase, Slot, Subscription};
+pub(super) use self::subscription::{Phase, Slot, Subscription, UpdateBase};
 use super::rows::{load_row, store_row};
 use crate::storage::{Storage, StorageError, Table};
 

@@ -1,12 +1,13 @@
 //! Stops a subscription whose records do not fit, and finds out when they do.
 //!
-//! A page that does not fit evicts the other records and stops a subscription. So before the next load, the pages are
-//! only measured.
+//! A page that does not fit evicts the other records and stops a subscription. So the server states the size of a load
+//! first. One of release 0.4 does not, and after a load that did not fit, its pages are only measured.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use pallas_wire::index::IndexCursor;
+use pallas_wire::snapshot::SizeLimits;
 use pallas_wire::time::Instant;
 
 use super::format::FORMAT;
@@ -22,10 +23,16 @@ const PROGRESS_BYTES: u64 = 1 << 10;
 const RELOAD_INTERVAL: Duration = Duration::from_secs(5);
 const MAX_INTERVAL_DOUBLINGS: u32 = 10;
 
+/// A stated size is an estimate. Each load that has run out of space lowers the limit of the next by this factor.
+const SIZE_LIMIT_FACTOR: f64 = 0.9;
+const MAX_LIMIT_REDUCTIONS: u32 = 8;
+
 #[derive(Debug, Default)]
 pub struct Overflow {
     /// The number of consecutive loads that did not fit.
-    pub failed_load_count: u32,
+    failed_load_count: u32,
+    /// How many of those had begun to store records.
+    stopped_load_count: u32,
     reload: Reload,
     /// Set from a load that did not fit until the next one may start.
     pub size_check: Option<SizeCheck>,
@@ -53,15 +60,20 @@ impl Overflow {
     }
 
     pub(super) fn cancel_delay(&mut self) {
-        self.reload = Reload::Due;
+        (self.reload, self.stopped_load_count) = (Reload::Due, 0);
+    }
+
+    pub fn record_success(&mut self) {
+        (self.failed_load_count, self.stopped_load_count) = (0, 0);
     }
 }
 
 impl Subscription {
     /// Stops the subscription after its load number `failed_load_count` did not fit. It must hold no record.
     fn record_overflow(&mut self, failed_load_count: u32) {
+        let (stopped_load_count, size_check) = (self.overflow.stopped_load_count, Some(SizeCheck::default()));
         self.reset_progress();
-        self.overflow = Overflow { failed_load_count, reload: Reload::Delayed, size_check: Some(SizeCheck::default()) };
+        self.overflow = Overflow { failed_load_count, stopped_load_count, reload: Reload::Delayed, size_check };
         self.error = Some(ClientError::StorageFull);
     }
 }
@@ -78,6 +90,62 @@ pub struct SizeCheck {
 }
 
 impl Cache {
+    /// Returns how large the first load of the subscription in `slot` may be. If `may_displace`, a larger one is still
+    /// measured while it could take the space of a subscription whose updates do not fit.
+    pub fn compute_size_limits(
+        &mut self,
+        storage: &mut dyn Storage,
+        slot: Slot,
+        may_displace: bool,
+    ) -> Result<SizeLimits, StorageError> {
+        let Subscription { progress, overflow, .. } = &self.subscriptions[&slot];
+        let factor = SIZE_LIMIT_FACTOR.powi(overflow.stopped_load_count.min(MAX_LIMIT_REDUCTIONS) as i32);
+        let overlapping = self.subscriptions.iter().filter(|(_, other)| {
+            let selectors = progress.as_ref().map(|progress| &progress.selector).zip(other.get_state());
+            selectors.is_some_and(|(selector, (other, _))| selector.may_overlap(other))
+        });
+        // The records that another subscription holds need no further space.
+        let shared_bytes: u64 =
+            self.sum_value_bytes(storage, overlapping.map(|(slot, _)| slot.mask()).sum())?.into_values().sum();
+        let free_bytes = storage.available_bytes(Table::Subscribed).saturating_add(storage.measure_table(Table::Cache));
+        let outgrown = if may_displace { self.find_outgrown_subscription(storage, slot)? } else { None };
+        Ok(SizeLimits {
+            max_bytes: (free_bytes.saturating_add(shared_bytes) as f64 * factor) as u64,
+            max_measured_bytes: outgrown.map_or(0, |(_, size)| size),
+        })
+    }
+
+    /// Stops the subscription in `slot`, which holds no record, because its load does not fit. With the `size` of that
+    /// load, it can take the space of a larger subscription whose updates do not fit.
+    pub fn refuse_load(
+        &mut self,
+        storage: &mut dyn Storage,
+        slot: Slot,
+        size: Option<u64>,
+    ) -> Result<(), StorageError> {
+        let outgrown = self.find_outgrown_subscription(storage, slot)?;
+        let larger = outgrown.filter(|&(_, larger_size)| size.is_some_and(|size| size < larger_size));
+        self.fail_load(storage, slot, larger.map(|(slot, _)| slot))
+    }
+
+    /// Has the subscription in `slot` try again later, and soon if it takes the space of that in `larger_slot`.
+    fn fail_load(
+        &mut self,
+        storage: &mut dyn Storage,
+        slot: Slot,
+        larger_slot: Option<Slot>,
+    ) -> Result<(), StorageError> {
+        // The store needs some time to return the space to the disk.
+        larger_slot.map_or(Ok(()), |larger_slot| self.stop_subscription(storage, larger_slot))?;
+        let subscription = self.get_subscription_mut(slot);
+        subscription.record_overflow(if larger_slot.is_some() {
+            0
+        } else {
+            subscription.overflow.failed_load_count + 1
+        });
+        Ok(())
+    }
+
     /// Adds a page with `entries` that ends at `next`. After the last page, the subscription loads its records.
     /// If `may_displace`, it can first take the space of a larger one whose updates do not fit.
     pub fn measure_page<'a>(
@@ -108,21 +176,12 @@ impl Cache {
             })
             .map(|(slot, _)| slot);
         let size_check = match (next, larger_slot) {
-            (_, None) if !fits => {
-                let subscription = self.get_subscription_mut(slot);
-                subscription.record_overflow(subscription.overflow.failed_load_count + 1);
-                return Ok(());
-            }
+            (_, None) if !fits => return self.fail_load(storage, slot, None),
             (Some(next), _) => {
                 Some(SizeCheck { after: Some(next), byte_count, evictable_bytes: Some(evictable_bytes), outgrown })
             }
             (None, None) => None,
-            (None, Some(larger_slot)) => {
-                // The store needs some time to return the space to the disk.
-                self.stop_subscription(storage, larger_slot)?;
-                self.get_subscription_mut(slot).record_overflow(0);
-                return Ok(());
-            }
+            (None, Some(_)) => return self.fail_load(storage, slot, larger_slot),
         };
         self.get_subscription_mut(slot).overflow.size_check = size_check;
         Ok(())
@@ -160,9 +219,11 @@ impl Cache {
     }
 
     pub(super) fn stop_subscription(&mut self, storage: &mut dyn Storage, slot: Slot) -> Result<(), StorageError> {
-        let failed_load_count = self.subscriptions[&slot].overflow.failed_load_count + 1;
+        let Overflow { failed_load_count, stopped_load_count, .. } = self.subscriptions[&slot].overflow;
         self.release_entries(storage, slot)?;
-        self.get_subscription_mut(slot).record_overflow(failed_load_count);
+        let subscription = self.get_subscription_mut(slot);
+        subscription.overflow.stopped_load_count = stopped_load_count + 1;
+        subscription.record_overflow(failed_load_count + 1);
         Ok(())
     }
 

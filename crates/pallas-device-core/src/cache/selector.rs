@@ -97,6 +97,12 @@ impl Selector {
         matches!(self, Self::Prefix { collection, prefix } if key.collection == *collection && key.id.starts_with(prefix))
     }
 
+    /// Returns false only if no record can be in both selections.
+    pub fn may_overlap(&self, other: &Self) -> bool {
+        self.collection() == other.collection()
+            && (self.index().or(other.index()).is_some() || self.covers_selector(other) || other.covers_selector(self))
+    }
+
     /// Returns whether every record of `other` is selected.
     pub fn covers_selector(&self, other: &Self) -> bool {
         self.collection() == other.collection()

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::entry::{CacheEntry, CachedState, Snapshot};
 use super::overflow::Overflow;
-use super::selector::Selector;
+use super::selector::{Selector, create_id_row};
 use crate::ClientError;
 
 /// The last release that changed which records an index query matches.
@@ -63,6 +63,40 @@ pub enum Phase {
         first_page: Snapshot,
         after: WritePosition,
     },
+    /// A snapshot brings the records that have changed since `base`, in id order. It has got to the id `after`.
+    Refreshing {
+        base: UpdateBase,
+        first_slice: Snapshot,
+        after: String,
+    },
+}
+
+/// What a subscription that has all its pages needs updates from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UpdateBase {
+    /// Every record is at least as new as this.
+    pub snapshot: Snapshot,
+    /// False in [`Phase::CatchingUp`].
+    pub is_complete: bool,
+    pub since: WritePosition,
+}
+
+impl Phase {
+    /// Returns `None` while pages are missing.
+    pub fn get_update_base(&self) -> Option<UpdateBase> {
+        match *self {
+            Self::Starting | Self::Loading { .. } => None,
+            Self::Following { snapshot, after } => Some(UpdateBase { snapshot, is_complete: true, since: after }),
+            Self::CatchingUp { first_page, after } => {
+                Some(UpdateBase { snapshot: first_page, is_complete: false, since: after })
+            }
+            Self::Refreshing { base, .. } => Some(base),
+        }
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.get_update_base().is_some_and(|base| base.is_complete)
+    }
 }
 
 #[derive(Debug)]
@@ -100,13 +134,25 @@ impl Subscription {
             Phase::Starting => None,
             Phase::Loading { first_page: snapshot, .. }
             | Phase::CatchingUp { first_page: snapshot, .. }
-            | Phase::Following { snapshot, .. } => Some((selector, snapshot)),
+            | Phase::Following { snapshot, .. }
+            | Phase::Refreshing { base: UpdateBase { snapshot, .. }, .. } => Some((selector, snapshot)),
         }
     }
 
     /// Returns `None` until the first load has finished.
     pub fn get_complete_state(&self) -> Option<(&Selector, Snapshot)> {
-        self.get_state().filter(|_| matches!(self.progress, Some(Progress { phase: Phase::Following { .. }, .. })))
+        self.get_state().filter(|_| self.progress.as_ref().is_some_and(|progress| progress.phase.is_complete()))
+    }
+
+    /// Returns the `since` and `after` of the [`SnapshotQuery`](pallas_wire::snapshot::SnapshotQuery) that continues it.
+    pub fn get_cursor(&self) -> (Option<WritePosition>, Option<IndexCursor>) {
+        let Some(Progress { phase, .. }) = &self.progress else { return (None, None) };
+        let after = match phase {
+            Phase::Loading { after, .. } => Some(after.clone()),
+            Phase::Refreshing { after, .. } => Some(create_id_row(after.clone())),
+            Phase::Starting | Phase::Following { .. } | Phase::CatchingUp { .. } => None,
+        };
+        (phase.get_update_base().map(|base| base.since), after)
     }
 
     /// An entry that is older than the subscription's position cannot join it: no update would ever remove it.
@@ -116,6 +162,7 @@ impl Subscription {
             Phase::Starting => return false,
             Phase::Loading { first_page, .. } => first_page.position,
             Phase::CatchingUp { after, .. } | Phase::Following { after, .. } => *after,
+            Phase::Refreshing { base, .. } => base.since,
         };
         (slot.is_in_mask(entry.subscription_mask) || entry.snapshot.position >= position)
             && selector.find_row(entry).is_some()

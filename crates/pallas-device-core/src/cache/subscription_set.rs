@@ -321,7 +321,7 @@ impl Cache {
 
 /// Unlike the phase in memory, the stored one does not count the page that is being stored.
 pub(super) fn has_stored_all_pages(storage: &dyn Storage, slot: Slot) -> Result<bool, StorageError> {
-    Ok(load_progress_row(storage, &[slot.0])?.is_some_and(|stored| matches!(stored.phase, Phase::Following { .. })))
+    Ok(load_progress_row(storage, &[slot.0])?.is_some_and(|stored| stored.phase.is_complete()))
 }
 
 fn validate_subscription(name: &str, selection: Option<&Selection>) -> Result<(), ClientError> {

@@ -21,6 +21,7 @@ mod reads;
 mod reconciliation;
 mod release;
 mod site_space;
+mod snapshots;
 mod subscriber;
 mod subscription_reads;
 mod view;
@@ -50,6 +51,7 @@ use self::position_bounds::PositionBounds;
 use self::progress::UploadProgress;
 use self::reads::Reads;
 use self::release::WriteRelease;
+use self::snapshots::Snapshots;
 use self::subscription_reads::SubscriptionRead;
 use super::cache::{Cache, FirstReads};
 use super::idempotency::IdempotencyKeys;
@@ -58,7 +60,7 @@ use super::session::Session;
 use super::subscriptions::Subscriptions;
 use super::upload::Upload;
 use super::{ClientError, DeviceStatus, Event, Read, ReadId, SubscriptionStatus};
-use crate::block_encoding::{BlockJob, EncodedBlock};
+use crate::block_jobs::{BlockJob, BlockResult, Outcome};
 use crate::storage::{Storage, StorageError};
 
 /// Drivers use it through [`crate::Device`]. It is public for the simulator's model of answers.
@@ -82,6 +84,7 @@ pub struct Client {
     unprepared_reads: VecDeque<(ReadId, Read)>,
     app_reads: BTreeMap<ReadId, AppRead>,
     subscriptions: Subscriptions,
+    snapshots: Snapshots,
     subscription_reads: Vec<SubscriptionRead>,
     following: Following,
     progress: UploadProgress,
@@ -128,6 +131,7 @@ impl Client {
             unprepared_reads: VecDeque::new(),
             app_reads: BTreeMap::new(),
             subscriptions: Subscriptions::default(),
+            snapshots: Snapshots::default(),
             subscription_reads: Vec::new(),
             following: Following::default(),
             events: VecDeque::new(),
@@ -215,7 +219,12 @@ impl Client {
     fn apply_reply(&mut self, now: Instant, storage: &mut dyn Storage, reply: ClientReply) -> Result<(), StorageError> {
         let Some(session) = &mut self.session else { return Ok(()) };
         // A revocation can be lost with its server before it is committed. The next server then serves the device.
-        if !session.is_revoked && matches!(reply, ClientReply::Saved { .. } | ClientReply::Read { result: Ok(_), .. }) {
+        if !session.is_revoked
+            && matches!(
+                reply,
+                ClientReply::Saved { .. } | ClientReply::Read { result: Ok(_), .. } | ClientReply::Snapshot(..)
+            )
+        {
             self.access.set_revoked_key(storage, &mut self.cache, None)?;
         }
         let mut saved_receipts = Vec::new();
@@ -267,6 +276,9 @@ impl Client {
             ClientReply::Saved { receipts, credit_bytes } => {
                 saved_receipts = session.upload.handle_receipts(storage, &mut self.outbox, receipts)?;
                 session.upload.credit_bytes = credit_bytes;
+            }
+            ClientReply::Snapshot(read_id, reply) => {
+                return self.handle_snapshot_reply(now, storage, ReadId(read_id), reply);
             }
             ClientReply::Frame(frame) => {
                 session.raise_saved_position(frame.position);
@@ -366,12 +378,16 @@ impl Client {
     }
 
     pub fn take_block_job(&mut self) -> Option<BlockJob> {
-        self.session.as_mut()?.upload.block_job.take()
+        self.session.as_mut()?.upload.block_job.take().or_else(|| self.snapshots.job.take())
     }
 
-    pub fn handle_encoded_block(&mut self, encoded: EncodedBlock) {
-        if let Some(session) = &mut self.session {
-            session.requests.extend(session.upload.handle_encoded_block(encoded));
+    pub fn handle_block_result(&mut self, BlockResult(outcome): BlockResult) {
+        match (outcome, &mut self.session) {
+            (Outcome::Encoded(encoded), Some(session)) => {
+                session.requests.extend(session.upload.handle_encoded_block(encoded))
+            }
+            (Outcome::Encoded(_), None) => {}
+            (Outcome::Decoded(encoded, page), _) => self.handle_decoded_page(&encoded, page),
         }
     }
 

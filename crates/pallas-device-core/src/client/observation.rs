@@ -36,10 +36,7 @@ impl<'a> AnswerScope<'a> {
             | (Query::Updates { selection: Selection::Prefix { collection, .. }, .. }, _) => {
                 Some(Self::Collection(collection))
             }
-            (_, QueryResult::Matches(_, index) | QueryResult::Updates(_, Some(index))) => {
-                Some(Self::Collection(&index.collection))
-            }
-            _ => None,
+            _ => result.get_index().map(|index| Self::Collection(&index.collection)),
         }
     }
 }
@@ -117,9 +114,13 @@ impl Observation {
                 add_entry(key.clone(), record.as_ref());
                 None
             }
-            (Query::Updates { selection, .. }, QueryResult::Updates(page, index)) => {
+            (
+                Query::Updates { selection, .. },
+                QueryResult::Updates(Page { items, .. }, index)
+                | QueryResult::ChangedRecords(Page { items, .. }, index),
+            ) => {
                 let selector = Selector::new(selection.clone(), index.clone())?;
-                page.items.iter().for_each(|update| match update {
+                items.iter().for_each(|update| match update {
                     RecordUpdate::Changed(record) => add_entry(selector.create_key(&record.id), Some(record)),
                     RecordUpdate::Deleted { id } => add_entry(selector.create_key(id), None),
                 });

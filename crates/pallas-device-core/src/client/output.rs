@@ -74,6 +74,6 @@ fn convert_result(result: QueryResult) -> ReadValue {
         QueryResult::Conflicts(page) => ReadValue::Conflicts(page),
         QueryResult::Collections(page) => ReadValue::Collections(page),
         QueryResult::Receipt(receipt) => ReadValue::Receipt(receipt),
-        QueryResult::Position | QueryResult::Updates(..) => ReadValue::Position,
+        QueryResult::Position | QueryResult::Updates(..) | QueryResult::ChangedRecords(..) => ReadValue::Position,
     }
 }

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use pallas_codec::entry::WritePosition;
 use pallas_wire::client_message::{ReadAnswer, ReadRefusal, ReadRequest};
 use pallas_wire::message::measure_client_bytes;
 use pallas_wire::query::Query;
@@ -59,6 +60,28 @@ impl Reads {
 
     pub fn has_sent_read(&self, purpose: Purpose) -> bool {
         self.sent.values().any(|sent| sent.purpose == purpose)
+    }
+
+    pub fn find_sent_read(&self, read_id: ReadId) -> Option<&SentRead> {
+        self.sent.get(&read_id)
+    }
+
+    pub fn remove_sent_read(&mut self, read_id: ReadId) {
+        self.sent.remove(&read_id);
+    }
+
+    /// Forgets the pages that can outdate no further answer. A snapshot is one long read, and `find_min_position` returns
+    /// the least position of its remaining slices.
+    pub fn remove_needless_evidence(
+        &mut self,
+        find_min_position: impl Fn(ReadId) -> Option<WritePosition>,
+        oldest_app_read: Option<ReadId>,
+    ) {
+        self.recent_evidence.retain(|(last_id, evidence)| {
+            let &Evidence::Page { position, .. } = evidence else { return true };
+            oldest_app_read.is_some_and(|read_id| read_id <= *last_id)
+                || self.sent.range(..=last_id).any(|(&read_id, _)| find_min_position(read_id) < Some(position))
+        });
     }
 
     pub fn is_full(&self) -> bool {

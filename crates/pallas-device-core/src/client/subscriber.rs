@@ -12,8 +12,19 @@ use crate::subscriptions::{Context, Page, PageOutcome, Step, Subscriptions};
 use crate::{ClientError, ReadId};
 
 impl Client {
-    /// Sends the reads that are due, and returns the time of the next.
+    /// Sends the reads that are due and stores a slice of a snapshot. Returns when more is due.
     pub(super) fn poll_subscriptions(
+        &mut self,
+        now: Instant,
+        storage: &mut dyn Storage,
+    ) -> Result<Option<Instant>, StorageError> {
+        let poll_time = self.send_subscription_reads(now, storage)?;
+        let download_time = self.continue_downloads(now, storage)?;
+        self.send_snapshot_receipts();
+        Ok(poll_time.into_iter().chain(download_time).min())
+    }
+
+    fn send_subscription_reads(
         &mut self,
         now: Instant,
         storage: &mut dyn Storage,
@@ -24,13 +35,12 @@ impl Client {
         let saved_position = self.get_saved_position();
         loop {
             let (subscriptions, mut context) = self.borrow_subscriptions(now, storage);
-            match subscriptions.poll_step(&mut context, saved_position)? {
+            let (slot, read_id) = match subscriptions.poll_step(&mut context, saved_position)? {
                 Step::Wait(deadline) => return Ok(deadline),
-                Step::Send(slot, query) => {
-                    let read_id = self.send_read(query, Purpose::Subscription);
-                    self.subscriptions.await_read(&self.cache, slot, read_id);
-                }
-            }
+                Step::Send(slot, Query::Snapshot(query)) => (slot, self.request_slice(slot, *query)),
+                Step::Send(slot, query) => (slot, self.send_read(query, Purpose::Subscription)),
+            };
+            self.subscriptions.await_read(&self.cache, slot, read_id);
         }
     }
 
@@ -58,12 +68,13 @@ impl Client {
         Ok(is_stored)
     }
 
-    fn borrow_subscriptions<'a>(
+    pub(super) fn borrow_subscriptions<'a>(
         &'a mut self,
         now: Instant,
         storage: &'a mut dyn Storage,
     ) -> (&'a mut Subscriptions, Context<'a>) {
-        (&mut self.subscriptions, Context { now, storage, cache: &mut self.cache, outbox: &self.outbox })
+        let has_snapshots = self.legacy_server.is_none();
+        (&mut self.subscriptions, Context { now, storage, cache: &mut self.cache, outbox: &self.outbox, has_snapshots })
     }
 
     /// Fetches the copies that `page` outdates without their newer state, and returns whether there are any. The page is

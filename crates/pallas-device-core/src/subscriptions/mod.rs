@@ -4,11 +4,13 @@
 //! |---|---|
 //! | [`Cache`] | Stores the selections, their records, and how far each has got |
 //! | [`polling`] | The protocol: which query is due when, and to which [`Phase`] its answer leads |
+//! | [`download`] | Reassembles a snapshot, which answers many consecutive queries |
 //! | [`space`] | The policy for a full store. It sees only records and sizes, and no message |
 //!
 //! The machine stores no record. It returns a [`Page`], which the client passes through the same checks as every other
 //! answer (rules W4 and W5), and is then told the [`PageOutcome`].
 
+mod download;
 mod polling;
 mod space;
 
@@ -18,6 +20,7 @@ use pallas_codec::entry::{RecordKey, WritePosition};
 use pallas_wire::query::{Query, QueryResult, Selection};
 use pallas_wire::time::Instant;
 
+pub(crate) use self::download::Download;
 use self::polling::Poll;
 use crate::cache::{Cache, CacheEntry, Phase, Slot, Snapshot};
 use crate::client::Observation;
@@ -31,6 +34,8 @@ pub(crate) struct Context<'a> {
     pub storage: &'a mut dyn Storage,
     pub cache: &'a mut Cache,
     pub outbox: &'a Outbox,
+    /// Whether the server sends snapshots.
+    pub has_snapshots: bool,
 }
 
 pub(crate) enum Step {
@@ -93,7 +98,7 @@ impl Subscriptions {
             match polls.min() {
                 Some((time, slot)) if time <= context.now => {
                     if self.start_poll(context, slot)? {
-                        return Ok(Step::Send(slot, polling::create_query(&context.cache.subscriptions[&slot])));
+                        return Ok(Step::Send(slot, create_query(context, slot, saved_position)?));
                     }
                 }
                 next_poll => return Ok(Step::Wait(next_poll.map(|(time, _)| time))),
@@ -104,6 +109,25 @@ impl Subscriptions {
     /// Has the subscription in `slot` send no query until the answer to `read_id`.
     pub fn await_read(&mut self, cache: &Cache, slot: Slot, read_id: ReadId) {
         self.get_poll(cache, slot).read_id = Some(read_id);
+    }
+
+    pub fn is_awaiting(&self, slot: Slot, read_id: ReadId) -> bool {
+        self.polls.get(&slot).is_some_and(|poll| poll.read_id == Some(read_id))
+    }
+
+    /// Has the subscription in `slot` send a new query if it awaits `read_id`.
+    pub fn cancel_read(&mut self, slot: Slot, read_id: ReadId) {
+        self.polls.entry(slot).and_modify(|poll| _ = poll.read_id.take_if(|awaited_id| *awaited_id == read_id));
+    }
+
+    /// Takes note that the snapshot of `read_id` exceeds its limit. It has a `size` if the server has measured all of it.
+    pub fn refuse_load(
+        &mut self,
+        context: &mut Context,
+        read_id: ReadId,
+        size: Option<u64>,
+    ) -> Result<(), StorageError> {
+        self.take_awaiting_slot(context.cache, read_id).map_or(Ok(()), |slot| space::refuse_load(context, slot, size))
     }
 
     /// Makes the next poll due, because an app waits for it.
@@ -118,11 +142,7 @@ impl Subscriptions {
         read_id: ReadId,
         answer: Result<Option<Observation>, ClientError>,
     ) -> Result<Option<Page>, StorageError> {
-        let mut slots = context.cache.subscriptions.keys().copied();
-        let Some(slot) = slots.find(|&slot| self.get_poll(context.cache, slot).read_id == Some(read_id)) else {
-            return Ok(None);
-        };
-        self.get_poll(context.cache, slot).read_id = None;
+        let Some(slot) = self.take_awaiting_slot(context.cache, read_id) else { return Ok(None) };
         let observation = match answer {
             Err(error) => return self.record_failure(context, slot, error).map(|()| None),
             Ok(None) => return Ok(self.retry_later(context, slot)),
@@ -130,7 +150,7 @@ impl Subscriptions {
             Ok(Some(observation)) => observation,
         };
         let progress = context.cache.subscriptions[&slot].progress.as_ref();
-        if let QueryResult::Matches(_, index) | QueryResult::Updates(_, Some(index)) = &observation.result
+        if let Some(index) = observation.result.get_index()
             && progress.is_some_and(|progress| progress.selector.index() != Some(index))
         {
             // The subscription starts anew once the device has the new definition.
@@ -169,6 +189,12 @@ impl Subscriptions {
         }
     }
 
+    /// Returns the subscription that has awaited `read_id`, and now awaits nothing.
+    fn take_awaiting_slot(&mut self, cache: &Cache, read_id: ReadId) -> Option<Slot> {
+        let mut slots = cache.subscriptions.keys().copied();
+        slots.find(|&slot| self.get_poll(cache, slot).read_id.take_if(|awaited_id| *awaited_id == read_id).is_some())
+    }
+
     /// Returns whether the subscription in `slot` may send a query now. Otherwise it has scheduled the next attempt.
     fn start_poll(&mut self, context: &mut Context, slot: Slot) -> Result<bool, StorageError> {
         if let Some(time) = context.cache.get_subscription_mut(slot).overflow.find_reload_time(context.now) {
@@ -204,7 +230,7 @@ impl Subscriptions {
         let subscription = context.cache.get_subscription_mut(slot);
         // A poll without updates shows that the records fit.
         if !has_found_updates && subscription.get_complete_state().is_some() {
-            subscription.overflow.failed_load_count = 0;
+            subscription.overflow.record_success();
         }
         self.get_poll(context.cache, slot).schedule_poll(context.now, has_found_updates);
     }
@@ -217,4 +243,23 @@ impl Subscriptions {
         }
         poll
     }
+}
+
+/// Returns the next query of the subscription in `slot`. Only a few updates are worth no snapshot.
+fn create_query(context: &mut Context, slot: Slot, saved_position: WritePosition) -> Result<Query, StorageError> {
+    if context.has_snapshots {
+        // The server measures the records instead.
+        context.cache.get_subscription_mut(slot).overflow.size_check = None;
+    }
+    let mut query = polling::create_query(&context.cache.subscriptions[&slot]);
+    let max_span = context.storage.get_slice_row_count().min(polling::PAGE_ITEM_COUNT as usize) as u64;
+    match (query.since, &query.after) {
+        _ if !context.has_snapshots => return Ok(query.to_plain_query()),
+        (Some(since), None) if saved_position.0.saturating_sub(since.0) <= max_span => {
+            return Ok(query.to_plain_query());
+        }
+        (None, None) => query.size_limits = space::compute_size_limits(context, slot)?,
+        _ => {}
+    }
+    Ok(Query::Snapshot(query.into()))
 }

@@ -1,17 +1,19 @@
-//! The protocol of a subscription: it loads its selection page by page, and then polls for updates.
+//! The protocol of a subscription: it loads its selection page by page, and then asks for updates unless they are pushed.
+//! From release 0.5, the pages are the slices of a snapshot, and so are the updates after a long absence.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use pallas_codec::entry::{RecordKey, WritePosition};
-use pallas_wire::query::{Query, QueryResult, Selection, SortOrder};
+use pallas_wire::query::QueryResult;
+use pallas_wire::snapshot::SnapshotQuery;
 use pallas_wire::time::Instant;
 
 use crate::ReadId;
-use crate::cache::{CacheEntry, Phase, Snapshot, Subscription};
+use crate::cache::{CacheEntry, Phase, Snapshot, Subscription, UpdateBase};
 use crate::client::Observation;
 
-const PAGE_ITEM_COUNT: u32 = 256;
+pub(super) const PAGE_ITEM_COUNT: u32 = 256;
 
 /// While the site saves writes, a subscription polls. Each poll that finds nothing doubles the interval.
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -58,35 +60,30 @@ impl Poll {
     }
 }
 
-pub(super) fn create_query(subscription: &Subscription) -> Query {
-    let (selection, limit, order) = (subscription.selection.clone(), PAGE_ITEM_COUNT, SortOrder::Ascending);
-    let after = match subscription.progress.as_ref().map(|progress| &progress.phase) {
-        None | Some(Phase::Starting) => subscription.overflow.size_check.as_ref().and_then(|check| check.after.clone()),
-        Some(Phase::Loading { after, .. }) => Some(after.clone()),
-        Some(&Phase::CatchingUp { after, .. } | &Phase::Following { after, .. }) => {
-            return Query::Updates { selection, after, limit };
-        }
-    };
-    match selection {
-        Selection::Prefix { collection, prefix } => {
-            Query::List { collection, prefix, after: after.map(|cursor| cursor.id), limit, order, as_of: None }
-        }
-        Selection::Index { name, condition } => Query::Index { name, condition, after, limit, order },
-    }
+pub(super) fn create_query(subscription: &Subscription) -> SnapshotQuery {
+    let ((since, after), selection) = (subscription.get_cursor(), subscription.selection.clone());
+    let after = after.or_else(|| subscription.overflow.size_check.as_ref()?.after.clone());
+    SnapshotQuery { selection, since, after, limit: PAGE_ITEM_COUNT, size_limits: None }
 }
 
 /// Returns the phase after `page`, which answers the query of `phase`.
 pub(super) fn compute_next_phase(phase: &Phase, page: &Observation) -> Phase {
     let snapshot = page.snapshot;
-    if let QueryResult::Updates(updates, _) = &page.result {
-        return match (updates.next, phase) {
-            (Some(after), &Phase::CatchingUp { first_page, .. }) => Phase::CatchingUp { first_page, after },
-            (Some(after), &Phase::Following { snapshot, .. }) => Phase::Following { snapshot, after },
-            (None, Phase::CatchingUp { .. } | Phase::Following { .. }) => {
-                Phase::Following { snapshot, after: snapshot.position }
-            }
-            (_, Phase::Starting | Phase::Loading { .. }) => phase.clone(),
-        };
+    let follow_from = |snapshot: Snapshot| Phase::Following { snapshot, after: snapshot.position };
+    match (&page.result, phase.get_update_base()) {
+        (QueryResult::Updates(updates, _), Some(UpdateBase { snapshot: base, is_complete, .. })) => {
+            return match updates.next {
+                Some(after) if is_complete => Phase::Following { snapshot: base, after },
+                Some(after) => Phase::CatchingUp { first_page: base, after },
+                None => follow_from(snapshot),
+            };
+        }
+        (QueryResult::ChangedRecords(updates, _), Some(base)) => {
+            let first_slice = if let Phase::Refreshing { first_slice, .. } = *phase { first_slice } else { snapshot };
+            let next = updates.next.clone();
+            return next.map_or(follow_from(first_slice), |after| Phase::Refreshing { base, first_slice, after });
+        }
+        _ => {}
     }
     let Some(range) = page.get_range() else { return phase.clone() };
     let first_page = if let Phase::Loading { first_page, .. } = *phase { first_page } else { snapshot };
@@ -95,6 +92,6 @@ pub(super) fn compute_next_phase(phase: &Phase, page: &Observation) -> Phase {
         None if range.selector.index().is_some() && first_page.position != snapshot.position => {
             Phase::CatchingUp { first_page, after: first_page.position }
         }
-        None => Phase::Following { snapshot: first_page, after: first_page.position },
+        None => follow_from(first_page),
     }
 }

@@ -1,12 +1,13 @@
 //! What a subscription does when the store has no space for its records.
 
 use pallas_wire::collection::INDEX_COLLECTION;
+use pallas_wire::snapshot::SizeLimits;
 
 use super::Context;
 use crate::ClientError;
 use crate::cache::{Slot, split_write};
 use crate::client::Observation;
-use crate::storage::{StorageError, Table};
+use crate::storage::{Storage, StorageError, Table};
 
 pub(super) enum Admission {
     /// The page is stored. If it does not fit after all, the cache stops a subscription.
@@ -19,9 +20,7 @@ pub(super) enum Admission {
 
 pub(super) fn admit_page(context: &mut Context, slot: Slot, page: &Observation) -> Result<Admission, StorageError> {
     let (subscription, entries) = (&context.cache.subscriptions[&slot], page.entries.values());
-    let has_excess_outbox = context.storage.has_excess_outbox();
-    // An app that fills the disk also takes the reserve for seals, which a growing subscription cannot.
-    let may_displace = !has_excess_outbox && context.storage.available_bytes(Table::Fragments) > 0;
+    let (has_excess_outbox, may_displace) = (context.storage.has_excess_outbox(), may_displace(context.storage));
     if let (Some(_), Some(range)) = (&subscription.overflow.size_check, page.get_range()) {
         context.cache.measure_page(context.storage, slot, entries, range.last.clone(), may_displace)?;
         return Ok(Admission::Measured);
@@ -40,6 +39,26 @@ pub(super) fn admit_page(context: &mut Context, slot: Slot, page: &Observation) 
     }
     context.cache.get_subscription_mut(slot).error = Some(ClientError::StorageFull);
     Ok(Admission::Postponed)
+}
+
+/// Returns the limits of the first load of the subscription in `slot`. The index definitions have none.
+pub(super) fn compute_size_limits(context: &mut Context, slot: Slot) -> Result<Option<SizeLimits>, StorageError> {
+    if context.cache.find_slot(INDEX_COLLECTION) == Some(slot) {
+        return Ok(None);
+    }
+    let may_displace = may_displace(context.storage);
+    context.cache.compute_size_limits(context.storage, slot, may_displace).map(Some)
+}
+
+pub(super) fn refuse_load(context: &mut Context, slot: Slot, size: Option<u64>) -> Result<(), StorageError> {
+    let size = size.filter(|_| may_displace(context.storage));
+    context.cache.refuse_load(context.storage, slot, size)
+}
+
+/// Returns whether a subscription may take the space of a larger one whose updates do not fit.
+fn may_displace(storage: &dyn Storage) -> bool {
+    // An app that fills the disk also takes the reserve for seals, which a growing subscription cannot.
+    !storage.has_excess_outbox() && storage.available_bytes(Table::Fragments) > 0
 }
 
 /// Resets a subscription that lacks the definition of its index if a full outbox waits for it, because that definition

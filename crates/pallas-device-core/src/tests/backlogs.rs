@@ -108,16 +108,16 @@ fn a_turn_carries_a_block_only_if_that_was_encoded_before_its_grant() {
                 reply
             });
         }
-        let encoded = fixture.client.take_block_job().unwrap().encode_block();
+        let encoded = fixture.block_job.take().or_else(|| fixture.client.take_block_job()).unwrap().run();
 
         if !is_late {
-            fixture.client.handle_encoded_block(encoded.clone());
+            fixture.client.handle_block_result(encoded.clone());
             let requests = fixture.take_requests();
             assert!(matches!(requests[..], [ClientRequest::BlockPrepared { .. }, ..]), "{requests:?}");
         }
         fixture.deliver_reply(ClientReply::TurnGranted { max_bytes: TURN_BYTES });
         let turn = fixture.take_requests().pop().unwrap();
-        fixture.client.handle_encoded_block(encoded);
+        fixture.client.handle_block_result(encoded);
 
         assert_eq!(matches!(turn, ClientRequest::BlockTurn { .. }), !is_late, "{turn:?}");
         assert_eq!(fixture.take_requests(), []);

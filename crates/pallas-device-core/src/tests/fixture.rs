@@ -3,8 +3,8 @@ use std::time::Duration;
 
 use pallas_codec::entry::{LogEntry, Operation, RecordKey, WriteId, WritePosition};
 use pallas_codec::signing::SigningKey;
-use pallas_model::execution::answer_from_log;
 use pallas_model::execution::push::{Follower, RecentChanges};
+use pallas_model::execution::{MemorySnapshots, answer_from_log};
 use pallas_model::record::{Evaluator, append_writes};
 use pallas_wire::client_message::{ClientReply, ClientRequest, ReadAnswer, ReadRequest, SiteNotice, SiteState};
 use pallas_wire::compatibility::{FormatLevel, Release};
@@ -23,7 +23,7 @@ use crate::client::Client;
 use crate::memory_storage::MemoryStorage;
 use crate::rows::store_row;
 use crate::storage::{Storage, Table};
-use crate::{ClientError, Consistency, Event, Read, ReadId, ReadOutput, ReadValue, WriteRequest};
+use crate::{BlockJob, ClientError, Consistency, Event, Read, ReadId, ReadOutput, ReadValue, WriteRequest};
 
 pub const COLLECTION: &str = "patients";
 pub const CREDIT_BYTES: u32 = 4096;
@@ -66,6 +66,11 @@ pub struct Server {
     follower: Option<Follower>,
     /// Whether the device gets only the frames that it asks for.
     pub delays_frames: bool,
+    pub snapshots: MemorySnapshots,
+    /// The slices of a page beyond the first.
+    pub extra_slice_count: usize,
+    /// Whether the snapshots read no further page.
+    pub delays_snapshots: bool,
 }
 
 impl Server {
@@ -99,6 +104,13 @@ impl Server {
                 self.save_offer(turn)
             }
             ClientRequest::Offer { .. } | ClientRequest::LegacyOffer { .. } => self.save_offer(&request),
+            ClientRequest::Read(request) if self.snapshots.start_snapshot(&request, 1 + self.extra_slice_count) => {
+                return None;
+            }
+            ClientRequest::SnapshotReceipt(receipt) => {
+                self.snapshots.handle_receipt(receipt);
+                return None;
+            }
             ClientRequest::Read(ReadRequest { read_id, query, producers, .. }) => {
                 let answer = answer_from_log(&self.log, &query, &producers, &Default::default());
                 ClientReply::Read { read_id, result: Ok(ReadAnswer { answer, is_confirmed: true }) }
@@ -173,6 +185,8 @@ pub struct Fixture {
     pub now: Instant,
     pub rng: ChaCha8Rng,
     pub notice: SiteNotice,
+    /// The job of the next turn of a backlog, which only a test runs.
+    pub block_job: Option<BlockJob>,
 }
 
 impl Fixture {
@@ -195,6 +209,7 @@ impl Fixture {
             now: Instant::default(),
             rng,
             notice,
+            block_job: None,
         }
     }
 
@@ -227,13 +242,13 @@ impl Fixture {
     }
 
     pub fn connect(&mut self) {
-        self.server.follower = None;
+        (self.server.follower, self.server.snapshots) = Default::default();
         self.client.replace_session(&mut self.storage, Some(Epoch::default())).unwrap();
         self.send_notice();
     }
 
     pub fn disconnect(&mut self) {
-        self.server.follower = None;
+        (self.server.follower, self.server.snapshots) = Default::default();
         self.client.replace_session(&mut self.storage, None).unwrap();
     }
 
@@ -254,7 +269,16 @@ impl Fixture {
     }
 
     pub fn take_requests(&mut self) -> Vec<ClientRequest> {
-        self.client.collect_requests(self.now, &mut self.storage).unwrap()
+        let mut requests = self.client.collect_requests(self.now, &mut self.storage).unwrap();
+        // As in a driver, the result of a job starts another transaction.
+        match self.client.take_block_job() {
+            Some(job) if !job.is_optional() => {
+                self.client.handle_block_result(job.run());
+                requests.extend(self.take_requests());
+            }
+            job => self.block_job = job.or(self.block_job.take()),
+        }
+        requests
     }
 
     /// Lets the server handle the client's requests, and returns its replies without delivering them.
@@ -269,6 +293,9 @@ impl Fixture {
         }
         replies.extend(others.into_iter().filter_map(|request| self.server.create_reply(request)));
         replies.extend(self.server.next_grant.take());
+        if !self.server.delays_snapshots {
+            replies.extend(self.server.snapshots.create_replies(&self.server.log, 2));
+        }
         replies
     }
 

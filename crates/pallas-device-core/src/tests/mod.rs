@@ -12,6 +12,7 @@ mod packs;
 mod power_loss;
 mod read_marks;
 mod reads;
+mod snapshots;
 mod subscriptions;
 mod upgrades;
 mod versions;

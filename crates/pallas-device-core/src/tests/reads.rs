@@ -215,8 +215,9 @@ fn unusable_answers_are_requested_again_with_a_backoff() {
         for request in fixture.take_requests() {
             if matches!(request, ClientRequest::Read(_)) {
                 read_count += 1;
-                let reply = fixture.server.create_reply(request).unwrap();
-                fixture.deliver_reply(reply);
+                let mut replies = Vec::from_iter(fixture.server.create_reply(request));
+                replies.extend(fixture.server.snapshots.create_replies(&fixture.server.log, 1));
+                replies.into_iter().for_each(|reply| fixture.deliver_reply(reply));
             } else {
                 delayed_requests.push(request);
             }

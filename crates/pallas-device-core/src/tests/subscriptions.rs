@@ -356,7 +356,9 @@ fn a_record_that_a_later_page_omits_is_missing_despite_an_own_saved_patch() {
     subscribe_to_prefix(&mut fixture, "");
     let first_page = fixture.take_replies();
     fixture.submit_write("z", Patch, json!({"weight": 50}));
+    fixture.server.delays_snapshots = true;
     fixture.run_round_trip();
+    fixture.server.delays_snapshots = false;
     fixture.server.save_change(create_change("z", Delete, Value::Null));
     first_page.into_iter().for_each(|reply| fixture.deliver_reply(reply));
     fixture.run_round_trip();

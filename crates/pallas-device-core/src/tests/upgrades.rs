@@ -63,7 +63,7 @@ fn pending_writes_of_release_0_1_overwrite_exactly_the_unseen_changes() {
 /// Rewrites the evictable records in the format of release 0.3, and restarts the device offline.
 fn upgrade_cache(fixture: &mut Fixture) {
     for (_, row) in fixture.storage.entries.iter_mut().filter(|((table, _), _)| *table == Table::Cache) {
-        let CacheEntry { key, state, snapshot, marks, .. } = Format::new("row", 4).decode(row).unwrap();
+        let CacheEntry { key, state, snapshot, marks, .. } = Format::new("row", 5).decode(row).unwrap();
         let fields = (key, state, snapshot, marks.version, marks.overlaid_versions.last(), 0_u64);
         *row = Format::new("row", 3).encode(&fields).into();
     }
@@ -196,7 +196,7 @@ fn an_index_subscription_that_a_server_of_release_0_3_has_filled_is_loaded_again
     let count_loads = |fixture: &mut Fixture| {
         fixture.restart();
         fixture.connect();
-        let is_load = |request: &ClientRequest| matches!(request, ClientRequest::Read(read) if matches!(read.query, Query::Index { .. }));
+        let is_load = |request: &ClientRequest| matches!(request, ClientRequest::Read(read) if matches!(&read.query, Query::Snapshot(query) if query.since.is_none()));
         fixture.take_requests().into_iter().filter(is_load).count()
     };
     assert_eq!(count_loads(&mut fixture), 0);

@@ -1,7 +1,7 @@
 //! The thread that drives the state machine. Each pass takes all queued work into one transaction, so that one fsync
 //! covers it, and releases results and messages only after the commit.
 
-mod block_encoder;
+mod block_worker;
 mod engine;
 mod host;
 mod network;
@@ -21,7 +21,7 @@ use pallas_wire::time::Instant;
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot, watch};
 
-use self::block_encoder::BlockEncoder;
+use self::block_worker::BlockWorker;
 pub use self::engine::{Engine, Responder};
 pub use self::host::HostEvent;
 use self::host::RunState;
@@ -117,7 +117,7 @@ fn report_panic(status_sender: &watch::Sender<Status>, panic: &dyn std::any::Any
 struct Driver<'a> {
     engine: Result<Engine, StorageError>,
     network: Network,
-    block_encoder: BlockEncoder,
+    block_worker: BlockWorker,
     files: Rc<StoreFiles>,
     config: AcceptorConfig,
     identity: Peer,
@@ -162,7 +162,7 @@ impl<'a> Driver<'a> {
         let mut driver = Self {
             engine,
             network: Network::new(app_runtime, &options),
-            block_encoder: BlockEncoder::new(),
+            block_worker: BlockWorker::new(),
             status: Status {
                 site: config.site.name.as_str().into(),
                 device: credential.name().into(),
@@ -215,7 +215,7 @@ impl<'a> Driver<'a> {
                     None => return,
                 },
                 Some(received) = self.network.receive_event() => event = Some(received),
-                Some(received) = self.block_encoder.results.recv() => block = Some(received),
+                Some(received) = self.block_worker.results.recv() => block = Some(received),
                 () = tokio::time::sleep(deadline - wait_start) => {}
             }
             let result = if self.get_time() - wait_start >= FREEZE_THRESHOLD {
@@ -223,7 +223,7 @@ impl<'a> Driver<'a> {
             } else {
                 event.map_or(Ok(()), |event| self.handle_event(event))
             };
-            let result = result.and(block.map_or(Ok(()), |block| self.handle_input(Input::BlockEncoded(block))));
+            let result = result.and(block.map_or(Ok(()), |block| self.handle_input(Input::BlockJobFinished(block))));
             let result = result.and(command.map_or(Ok(()), |command| self.handle_command(command)));
             if let Err(error) = result.and_then(|()| self.finish_transaction()) {
                 self.handle_failure(error);
@@ -253,7 +253,7 @@ impl<'a> Driver<'a> {
         let (Ok(engine), Some(output)) = (&mut self.engine, output) else { return Ok(()) };
         engine.deliver_events(output.events);
         if let Some(job) = output.block_job {
-            self.block_encoder.start_job(job);
+            self.block_worker.start_job(job);
         }
         for (connection, message) in output.messages {
             self.network.send_message(connection, &message);

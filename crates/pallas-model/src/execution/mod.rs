@@ -2,8 +2,10 @@
 
 mod empty_ranges;
 mod memory_log;
+mod memory_snapshots;
 mod pagination;
 pub mod push;
+pub mod snapshot;
 
 use std::collections::{HashMap, HashSet};
 
@@ -12,6 +14,7 @@ use pallas_codec::entry::{LogEntry, Operation, ProducerId, RecordKey, WriteId, W
 pub use self::empty_ranges::EmptyRanges;
 use self::empty_ranges::RowSkipper;
 pub use self::memory_log::answer_from_log;
+pub use self::memory_snapshots::MemorySnapshots;
 use self::pagination::collect_page;
 use crate::erasure::ErasureIndex;
 use crate::index::IndexEvaluation;
@@ -42,6 +45,11 @@ pub trait QuerySource: LogReader {
 
     /// Yields each key that has an entry, from `start` on in `order`.
     fn scan_keys(&self, start: RecordKey, order: SortOrder) -> Rows<'_, RecordKey, Self::Error>;
+
+    /// As [`Self::scan_keys`] in ascending order. It may omit the keys without an entry after `since`.
+    fn scan_changed_keys(&self, start: RecordKey, _since: WritePosition) -> Rows<'_, RecordKey, Self::Error> {
+        self.scan_keys(start, SortOrder::Ascending)
+    }
 
     fn scan_history<'a>(&'a self, key: &'a RecordKey, after: WritePosition) -> Rows<'a, LogEntry, Self::Error>;
 
@@ -117,12 +125,14 @@ pub fn execute_query<S: QuerySource + ?Sized>(
                 Err(error) => Ok(Err(error)),
             };
         }
-        Query::Updates { selection: Selection::Prefix { ref collection, ref prefix }, after, limit } => {
-            list_updates(source, collection, prefix, None, after, limit)?
-        }
-        Query::Updates { selection: Selection::Index { ref name, ref condition }, after, limit } => {
-            match resolve_index(source.find_index(name)?, name, condition) {
-                Ok(index) => list_updates(source, &index.0.collection, "", Some(&index), after, limit)?,
+        Query::Updates { ref selection, after, limit } => match resolve_selection(source, selection)? {
+            Ok((prefix, index)) => list_updates(source, prefix, index.as_ref(), after, limit)?,
+            Err(error) => return Ok(Err(error)),
+        },
+        Query::Snapshot(ref query) => {
+            let Some(since) = query.since else { return execute_query(source, &query.to_plain_query(), access) };
+            match resolve_selection(source, &query.selection)? {
+                Ok((prefix, index)) => snapshot::list_changed_records(source, &prefix, index.as_ref(), since, query)?,
                 Err(error) => return Ok(Err(error)),
             }
         }
@@ -280,6 +290,20 @@ fn resolve_index(
     Ok((definition, matcher))
 }
 
+/// The collection and id prefix that the records of a selection have, and its index.
+type ResolvedSelection = (RecordKey, Option<ResolvedIndex>);
+
+fn resolve_selection<S: QuerySource + ?Sized>(
+    source: &S,
+    selection: &Selection,
+) -> Result<Result<ResolvedSelection, QueryError>, S::Error> {
+    Ok(match selection {
+        Selection::Prefix { collection, prefix } => Ok((create_key(collection, prefix), None)),
+        Selection::Index { name, condition } => resolve_index(source.find_index(name)?, name, condition)
+            .map(|index| (create_key(&index.0.collection, ""), Some(index))),
+    })
+}
+
 fn list_matches<S: QuerySource + ?Sized>(
     source: &S,
     name: &str,
@@ -342,13 +366,12 @@ fn list_matches<S: QuerySource + ?Sized>(
 
 fn list_updates<S: QuerySource + ?Sized>(
     source: &S,
-    collection: &str,
-    id_prefix: &str,
+    prefix: RecordKey,
     index: Option<&ResolvedIndex>,
     after: WritePosition,
     limit: u32,
 ) -> Result<QueryResult, S::Error> {
-    let filter = ChangeFilter { collection: Some(collection.to_owned()), id_prefix: id_prefix.to_owned() };
+    let filter = ChangeFilter { collection: Some(prefix.collection), id_prefix: prefix.id };
     // Whether each record so far is in the page.
     let mut reported_ids = HashMap::new();
     let page = collect_page(source, source.scan_changes(&filter, after), limit, |entry| {
@@ -358,21 +381,32 @@ fn list_updates<S: QuerySource + ?Sized>(
         }
         // An earlier page delivered the state at its own, later position. The subscriber may therefore hold the record
         // because of its state at `after`, or because of any entry since.
-        let may_be_held = match index {
-            Some((definition, matcher)) if !definition.may_match_after(entry.operation, &entry.value, matcher) => {
-                let is_selected = |record: Record| definition.find_matching_term(&record.value, matcher).is_some();
-                // An erased state cannot be read, so it may have matched.
-                was_reported.is_none()
-                    && (source.get_erasures().is_erased(&entry.key, after)
-                        || read_record(source, &entry.key, after)?.is_some_and(is_selected))
-            }
-            _ => true,
-        };
-        let record = may_be_held.then(|| read_current(source, &entry.key)).transpose()?;
+        let may_be_held = may_select_after(index, &entry)
+            || (was_reported.is_none() && was_selected(source, &entry.key, index, after)?);
         reported_ids.insert(entry.key.id.clone(), may_be_held);
-        let update =
-            record.map(|record| record.map_or(RecordUpdate::Deleted { id: entry.key.id }, RecordUpdate::Changed));
-        Ok((entry.position, update))
+        Ok((entry.position, may_be_held.then(|| read_update(source, &entry.key)).transpose()?))
     })?;
     Ok(QueryResult::Updates(page, index.map(|(definition, _)| definition.clone())))
+}
+
+/// Returns whether `entry` can have moved its record into `index`. Without one, every record is selected.
+fn may_select_after(index: Option<&ResolvedIndex>, entry: &LogEntry) -> bool {
+    index.is_none_or(|(definition, matcher)| definition.may_match_after(entry.operation, &entry.value, matcher))
+}
+
+/// Returns whether `index` may have selected the record under `key` at `position`.
+fn was_selected<S: QuerySource + ?Sized>(
+    source: &S,
+    key: &RecordKey,
+    index: Option<&ResolvedIndex>,
+    position: WritePosition,
+) -> Result<bool, S::Error> {
+    let Some((definition, matcher)) = index else { return Ok(true) };
+    let is_selected = |record: Record| definition.find_matching_term(&record.value, matcher).is_some();
+    // An erased state cannot be read, so it may have matched.
+    Ok(source.get_erasures().is_erased(key, position) || read_record(source, key, position)?.is_some_and(is_selected))
+}
+
+fn read_update<S: QuerySource + ?Sized>(source: &S, key: &RecordKey) -> Result<RecordUpdate, S::Error> {
+    Ok(read_current(source, key)?.map_or_else(|| RecordUpdate::Deleted { id: key.id.clone() }, RecordUpdate::Changed))
 }

@@ -269,7 +269,7 @@ impl Leadership {
             }
             DeviceBody::Client(request) => {
                 // The airtime of a frame includes that of its receipt.
-                if !matches!(request, ClientRequest::FrameReceived(_)) {
+                if !matches!(request, ClientRequest::FrameReceived(_) | ClientRequest::SnapshotReceipt(_)) {
                     context.link.scheduler.shares.request_rate.record_request(context.now);
                 }
                 self.link_prober.record_client_request(member);
@@ -399,6 +399,9 @@ impl Leadership {
             (StoreEvent::BlockDecoded { connection, decoded }, Phase::Serving(service)) => {
                 let find_shared_position = |branch| self.proposer.find_shared_position(branch);
                 service.on_block_decoded(context, &self.roster, connection, decoded, find_shared_position);
+            }
+            (StoreEvent::Snapshot(result), Phase::Serving(service)) => {
+                service.reads.snapshots.handle_result(context, &self.roster, *result);
             }
             (StoreEvent::FramesBuilt(job), Phase::Serving(service)) => {
                 service.push.finish_job(context, &self.roster, *job);

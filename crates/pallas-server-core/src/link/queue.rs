@@ -43,6 +43,7 @@ pub enum Flow {
     Placement,
     /// What the server pushes to subscriptions and change streams.
     Frames,
+    Snapshot,
 }
 
 /// Bulk data that waits to travel to or from `holder`.

@@ -28,6 +28,7 @@ pub fn is_query_permitted(access: &Access, query: &Query) -> bool {
         | Query::Conflicts { filter: ChangeFilter { collection: Some(collection), id_prefix: prefix }, .. } => {
             access.can_read_key(&RecordKey { collection: collection.clone(), id: prefix.clone() })
         }
+        Query::Snapshot(query) => is_query_permitted(access, &query.to_plain_query()),
         Query::Position | Query::Receipt(_) => true,
         // The execution of these omits unreadable collections.
         Query::Collections { .. } | Query::Changes { .. } | Query::Conflicts { .. } => true,
@@ -38,10 +39,7 @@ pub fn is_query_permitted(access: &Access, query: &Query) -> bool {
 
 /// The collection of an index is in the log, so it is known only from the result.
 pub fn is_result_permitted(access: &Access, result: &QueryResult) -> bool {
-    match result {
-        QueryResult::Matches(_, index) | QueryResult::Updates(_, Some(index)) => access.can_read(&index.collection),
-        _ => true,
-    }
+    result.get_index().is_none_or(|index| access.can_read(&index.collection))
 }
 
 #[cfg(test)]
@@ -52,6 +50,7 @@ mod tests {
     use pallas_wire::collection::{CHUNK_COLLECTION, INDEX_COLLECTION};
     use pallas_wire::index::IndexCondition;
     use pallas_wire::query::SortOrder;
+    use pallas_wire::snapshot::SnapshotQuery;
     use pallas_wire::write::{AdmittedWrite, Change};
 
     use super::*;
@@ -65,7 +64,14 @@ mod tests {
         let filter = || ChangeFilter { collection: Some(name()), id_prefix: String::new() };
         let condition = || IndexCondition::Prefix(String::new());
         let create_updates = |selection| Query::Updates { selection, after, limit };
+        let create_snapshot = |selection, since| {
+            Query::Snapshot(SnapshotQuery { selection, since, after: None, limit, size_limits: None }.into())
+        };
         vec![
+            create_snapshot(Selection::Prefix { collection: name(), prefix: String::new() }, None),
+            create_snapshot(Selection::Prefix { collection: name(), prefix: String::new() }, Some(after)),
+            create_snapshot(Selection::Index { name: name(), condition: condition() }, None),
+            create_snapshot(Selection::Index { name: name(), condition: condition() }, Some(after)),
             Query::Get { key: create_key(collection, "p-0") },
             Query::Get { key: create_key(CHUNK_COLLECTION, &format!("{collection}\0chunk")) },
             Query::History { key: create_key(collection, "p-0"), after, limit },

@@ -24,6 +24,7 @@ mod reads;
 mod recent_deletions;
 mod salvage;
 mod shared_tags;
+mod snapshots;
 mod space_budget;
 mod system_records;
 mod tail_space;
@@ -61,6 +62,7 @@ use self::push::Push;
 use self::reads::Reads;
 use self::salvage::Salvage;
 pub(crate) use self::salvage::list_forks;
+pub use self::snapshots::{SnapshotJob, SnapshotResult};
 use self::space_budget::SpaceBudget;
 use self::unsealed_log::{UnsealedLog, measure_record_bytes};
 use self::upload_turns::{BlockState, Upload, UploadTurns};
@@ -185,7 +187,7 @@ impl Service {
 
     pub fn next_deadline(&self) -> Option<Instant> {
         let deadlines = [self.turns.next_deadline, self.content_turns.next_deadline, self.push.next_deadline];
-        deadlines.into_iter().flatten().chain(self.next_round_time).min()
+        deadlines.into_iter().chain([self.reads.snapshots.next_deadline, self.next_round_time]).flatten().min()
     }
 
     /// Returns whether the link is still reserved for the first write of each device, and for reads.
@@ -276,6 +278,9 @@ impl Service {
             }
             ClientRequest::Follow(set) => self.push.replace_follows(context, connection, set),
             ClientRequest::FrameReceived(receipt) => self.push.handle_receipt(context.now, connection, &receipt),
+            ClientRequest::SnapshotReceipt(receipt) => {
+                self.reads.snapshots.handle_receipt(context, connection, receipt)
+            }
             ClientRequest::RequestFrame => self.push.request_frame(context.now, connection),
             ClientRequest::UntaggedProducers(list) => {
                 if let Some(session) = context.sessions.get(&connection) {
@@ -353,6 +358,7 @@ impl Service {
         self.turns.remove_connection(connection);
         self.content_turns.remove_connection(connection);
         self.push.remove_connection(connection);
+        self.reads.snapshots.remove_connection(connection);
         self.decoding_blocks.remove(&connection);
     }
 
@@ -376,6 +382,7 @@ impl Service {
         self.expedite_seal(context);
         self.turns.cancel_late_turns(context);
         self.content_turns.cancel_late_turns(context);
+        self.reads.snapshots.cancel_late_turns(context);
         self.push.on_tick(context.now);
         self.request_blocks(context, roster);
         self.salvage.on_tick(context, roster, &mut self.admission);
@@ -439,6 +446,7 @@ impl Service {
         self.next_round_time = self.get_next_round_time(context, replicator);
         self.advance_uploads(context, roster, replicator);
         self.advance_content(context, roster);
+        self.reads.snapshots.run_due_work(context, roster, self.admission.erasures.erased_position);
         while let Some((connection, bytes)) =
             self.admission.grants.pop_grant(context.now, |other| roster.is_in_use(other))
         {

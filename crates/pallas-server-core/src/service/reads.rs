@@ -5,9 +5,11 @@ use std::collections::{BTreeMap, VecDeque};
 use pallas_wire::client_message::{ClientReply, ReadAnswer, ReadRefusal, ReadRequest};
 use pallas_wire::ids::ConnectionId;
 use pallas_wire::message::measure_client_bytes;
+use pallas_wire::query::Query;
 use pallas_wire::simulation::{Mutation, RareState};
 
 use super::authorization::{is_query_permitted, is_result_permitted};
+use super::snapshots::Snapshots;
 use crate::context::Context;
 use crate::membership::roster::Roster;
 use crate::{Effect, StoreEffect};
@@ -33,6 +35,7 @@ pub struct Reads {
     unanswered_counts: BTreeMap<ConnectionId, usize>,
     unanswered_total: usize,
     has_quorum: bool,
+    pub snapshots: Snapshots,
 }
 
 impl Reads {
@@ -89,6 +92,18 @@ impl Reads {
     fn run_query(&mut self, context: &mut Context, roster: &Roster, read: WaitingRead, is_confirmed: bool) {
         let WaitingRead { connection, request, .. } = read;
         let Some(session) = context.sessions.get(&connection) else { return self.release_slot(connection) };
+        if matches!(request.query, Query::Snapshot(_)) {
+            let read_id = request.read_id;
+            let result = if is_confirmed {
+                self.snapshots.start_snapshot(connection, request)
+            } else {
+                Err(ReadRefusal::NoQuorum)
+            };
+            return match result {
+                Ok(()) => self.release_slot(connection),
+                Err(refusal) => self.finish_read(context, roster, connection, read_id, Err(refusal)),
+            };
+        }
         let effect = StoreEffect::Answer { connection, request, access: session.peer.access.clone(), is_confirmed };
         context.emit_effect(Effect::Store { epoch: roster.epoch(), effect });
     }

@@ -30,6 +30,8 @@ const SCAN_THREAD_COUNT: usize = 2;
 const RECEIPT_THREAD_COUNT: usize = 2;
 /// Enough to encode bundles as fast as a 50 Mbit/s link delivers their writes.
 const BUNDLE_THREAD_COUNT: usize = 3;
+/// Enough to read and encode snapshots as fast as that link carries them.
+const SNAPSHOT_THREAD_COUNT: usize = 4;
 
 pub(super) struct StoreWorker {
     executor: Executor,
@@ -38,6 +40,7 @@ pub(super) struct StoreWorker {
     scan_pool: ReadPool,
     frame_pool: ReadPool,
     bundle_pool: rayon::ThreadPool,
+    snapshot_pool: rayon::ThreadPool,
 }
 
 impl StoreWorker {
@@ -56,6 +59,7 @@ impl StoreWorker {
             scan_pool: ReadPool::new("scan", SCAN_THREAD_COUNT)?,
             frame_pool: ReadPool::new("frame", 1)?,
             bundle_pool: Priority::Normal.create_pool("bundle", BUNDLE_THREAD_COUNT)?,
+            snapshot_pool: Priority::Background.create_pool("snapshot", SNAPSHOT_THREAD_COUNT)?,
         })
     }
 
@@ -67,6 +71,10 @@ impl StoreWorker {
             StoreEffect::PrepareBundle { .. } | StoreEffect::DecodeBlock { .. } | StoreEffect::DecodeBundle { .. } => {
                 let executor = self.executor.clone();
                 return self.bundle_pool.spawn_fifo(move || _ = executor.complete_effect(epoch, effect));
+            }
+            StoreEffect::Snapshot(_) => {
+                let executor = self.executor.clone();
+                return self.snapshot_pool.spawn_fifo(move || _ = executor.complete_effect(epoch, effect));
             }
             _ => {
                 return self
@@ -109,7 +117,7 @@ impl Executor {
 
     /// Runs `effect`, reports its result to the state machine, and returns whether it succeeded.
     fn complete_effect(&self, epoch: Epoch, effect: StoreEffect) -> bool {
-        let read = matches!(&effect, StoreEffect::Answer { .. }).then(|| effect.clone());
+        let read = matches!(&effect, StoreEffect::Answer { .. } | StoreEffect::Snapshot(_)).then(|| effect.clone());
         match (run_store_effect(&mut &*self.store, effect), read) {
             (Err(StoreError::StripePending { hash }), Some(read)) => {
                 self.completions.send(Event::Archive(ArchiveEvent::StripeNeeded(hash)));
@@ -123,8 +131,13 @@ impl Executor {
 
     /// Runs `read` again, and has it refused if it still lacks a stripe.
     fn repeat_read(&self, epoch: Epoch, read: StoreEffect) {
-        let StoreEffect::Answer { connection, ref request, .. } = read else { return };
-        let deferral = StoreEvent::ReadDeferred { connection, read_id: request.read_id };
+        let deferral = match &read {
+            StoreEffect::Answer { connection, request, .. } => {
+                StoreEvent::ReadDeferred { connection: *connection, read_id: request.read_id }
+            }
+            StoreEffect::Snapshot(job) => StoreEvent::Snapshot(job.create_deferral()),
+            _ => return,
+        };
         let result = match run_store_effect(&mut &*self.store, read) {
             Err(StoreError::StripePending { hash }) => {
                 self.completions.send(Event::Archive(ArchiveEvent::StripeNeeded(hash)));

@@ -73,6 +73,14 @@ impl QuerySource for View {
         View::scan_keys(self, &start, order)
     }
 
+    fn scan_changed_keys(&self, start: RecordKey, since: WritePosition) -> Rows<'_, RecordKey> {
+        let layers = self.select_layers(get_next_position(since)..=self.get_position());
+        merge_distinct_rows(
+            layers.map(|layer| layer.scan_keys(start.clone(), SortOrder::Ascending)),
+            SortOrder::Ascending,
+        )
+    }
+
     fn scan_history<'a>(&'a self, key: &'a RecordKey, after: WritePosition) -> Rows<'a, LogEntry> {
         self.scan_versions(key, get_next_position(after)..=self.get_position(), Order::OldestFirst)
     }

@@ -148,7 +148,8 @@ impl Simulation {
             34..38 => self.change_connection()?,
             38..43 => self.send_notice(),
             43..48 => self.now = self.now + Duration::from_millis(choose_value(&mut self.rng, &[100, 100, 300, 5000])),
-            48..56 if self.push.is_some() => self.send_frame(),
+            48..52 if self.push.is_some() => self.send_frame(),
+            52..58 if self.push.is_some() => self.send_snapshot_pages(),
             48..74 => self.handle_request(),
             _ if self.replies.is_empty() => {}
             _ => {
@@ -413,6 +414,14 @@ impl Simulation {
                     &mut request.query
                 {
                     *limit = self.max_page_items.min(*limit);
+                }
+                if let Query::Snapshot(query) = &mut request.query {
+                    query.limit = self.max_page_items.min(query.limit);
+                }
+                if let Some(push) = &mut self.push
+                    && push.snapshots.start_snapshot(&request, self.rng.random_range(1..=3))
+                {
+                    return self.send_snapshot_pages();
                 }
                 let answer = answer_from_log(&self.oracle.log, &request.query, &request.producers, &Access::default());
                 ClientReply::Read { read_id: request.read_id, result: Ok(ReadAnswer { answer, is_confirmed: true }) }

@@ -1,6 +1,7 @@
-//! The server's side of rule W8, with the production code that builds frames, and the app's side of a change stream.
+//! The server's side of rules W8 and W9, with the production code that builds frames and snapshots, and the app's side of a change stream.
 
 use pallas_device_core::{Read, ReadOutput, ReadValue};
+use pallas_model::execution::MemorySnapshots;
 use pallas_model::execution::push::{Follower, RecentChanges};
 use pallas_wire::client_message::{ClientReply, ClientRequest};
 use pallas_wire::identity::Access;
@@ -18,11 +19,12 @@ pub(super) struct Push {
     set_number: u64,
     follower: Option<Follower>,
     recent: RecentChanges,
+    pub snapshots: MemorySnapshots,
 }
 
 impl Push {
     pub fn end_session(&mut self) {
-        (self.set_number, self.follower) = (0, None);
+        (self.set_number, self.follower, self.snapshots) = Default::default();
     }
 }
 
@@ -35,7 +37,18 @@ impl Simulation {
             (ClientRequest::FrameReceived(receipt), Some(Push { follower: Some(follower), .. })) => {
                 follower.handle_receipt(&receipt);
             }
+            (ClientRequest::SnapshotReceipt(receipt), Some(push)) => push.snapshots.handle_receipt(receipt),
             _ => {}
+        }
+    }
+
+    /// Sends the next page of each snapshot. Without one, the server sends a frame.
+    pub(super) fn send_snapshot_pages(&mut self) {
+        let part_count = self.rng.random_range(1..=2);
+        let replies = self.push.as_mut().map(|push| push.snapshots.create_replies(&self.oracle.log, part_count));
+        match replies.filter(|replies| !replies.is_empty()) {
+            Some(replies) => self.replies.extend(replies),
+            None => self.send_frame(),
         }
     }
 

@@ -31,6 +31,7 @@ mod rebuild;
 mod seeds;
 mod server_disk;
 mod server_faults;
+mod snapshots;
 mod space;
 mod status;
 mod status_findings;

@@ -57,7 +57,7 @@ impl TurnRequest {
             reports_progress,
             class,
             urgency,
-            is_uplink: !matches!(flow, Flow::Seal | Flow::Placement),
+            is_uplink: !matches!(flow, Flow::Seal | Flow::Placement | Flow::Snapshot),
         }
     }
 }

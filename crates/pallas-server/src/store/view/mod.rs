@@ -184,7 +184,7 @@ impl View {
         self.segments.iter().map(|segment| &**segment as &dyn Layer).chain([&self.tail as &dyn Layer])
     }
 
-    fn select_layers(&self, positions: PositionRange) -> impl DoubleEndedIterator<Item = &dyn Layer> {
+    pub fn select_layers(&self, positions: PositionRange) -> impl DoubleEndedIterator<Item = &dyn Layer> {
         self.list_layers().filter(move |layer| layer.overlaps_positions(&positions))
     }
 }

@@ -202,8 +202,8 @@ impl World {
         match task {
             DeviceTask::Timer if !process.clock.take_expired_timer(now) => {}
             DeviceTask::Timer => self.run_transaction(index, |_, _, _| Ok(())).unwrap_or_default(),
-            DeviceTask::EncodeBlock(job) => {
-                let input = Input::BlockEncoded(job.encode_block());
+            DeviceTask::RunBlockJob(job) => {
+                let input = Input::BlockJobFinished(job.run());
                 self.run_transaction(index, |process, now, storage| process.machine.handle_input(now, storage, input));
             }
             DeviceTask::FinishFsync if now < node.fsync_failure_end => self.crash_device(index, Some(Duration::ZERO)),
@@ -292,7 +292,7 @@ impl World {
         }
         if let (Some(job), Some(process)) = (output.block_job, &self.devices[index].process) {
             let action =
-                Action::Device { index, process_id: process.clock.process_id, task: DeviceTask::EncodeBlock(job) };
+                Action::Device { index, process_id: process.clock.process_id, task: DeviceTask::RunBlockJob(job) };
             let latency = self.environment.draw_latency(self.environment.settings.max_disk_latency);
             self.environment.schedule_action(latency, action);
         }
