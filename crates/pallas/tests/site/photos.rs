@@ -77,7 +77,7 @@ fn check_partial_copy(policy: &str, spare_arguments: &str) {
     spare.wait_for_page_text("Keep all phones and tablets on");
     site.assert_command_fails("export --data-dir spare --output export", "is not restored yet");
     site.assert_command_fails("drill --data-dir spare", "still restoring attachments");
-    site.assert_command_fails("backup --data-dir spare --output backup", "attachments");
+    site.assert_command_fails("backup --data-dir spare --output backup", "lacks stripes");
 
     obstructions.iter().for_each(|path| std::fs::remove_dir(path).unwrap());
     assert!(devices[1].read_attachment(&format_photo_key(5)) == Some(generate_photo(PHOTO_BYTES, 5)));
