@@ -53,6 +53,10 @@ What stands in the way is the link, which is 92% busy and carries 5.2 of its 6.2
 
 ## The camp
 
+The question for several machines: does the camp preload, rebuild and settle at full size under each policy, and where does its time go? One machine with other work
+lacks the memory. Each site takes six machines of 8 cores: the link and the load, the two servers, and three for the devices. The rows of the link's table are a
+second question, because each needs 8 idle cores for 12 minutes.
+
 **The camp has not run at full size.** One attempt, on 0.4.0, ran out of memory on a shared machine of 125 GB after 42 minutes of preload, with 40% of the
 fragments placed. The import keeps 29 GB of staged input until it commits, beside 25 GB of store and stripes and about 31 GB of fragments; the subscriptions
 would add about 14 GB later. It needs about 110 GB of memory and disk together, and about 90 minutes.

@@ -79,9 +79,12 @@ async fn run_phases(site: &Arc<Site>, options: &RunOptions) -> Result<Measuremen
     let trace = LiveTrace::open(reader).await;
     site.enter_live_phase();
     site.start_nodes().await?;
-    require_within(PRIMARY_START_TIMEOUT, "the primary serves", || site.servers[0].is_serving()).await?;
+    let is_complete = || site.servers[0].get_observation().is_some_and(|last| last.has_complete_copy());
+    require_within(PRIMARY_START_TIMEOUT, "the primary serves from a complete copy", is_complete).await?;
     preload::wait_until_presence_is_current(site).await?;
-    preload::set_restore_policy(site).await?;
+    if !site.has_followers() {
+        preload::set_restore_policy(site).await?;
+    }
     let load = Load::new(site, trace, preload.history_sample.clone(), preload.write_count);
     apps::start_group_apps(&load).await?;
     let preload_time = preload_start.elapsed();

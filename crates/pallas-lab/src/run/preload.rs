@@ -78,6 +78,10 @@ pub async fn preload_site(
     let Importer { reader, model, sample, attachments, attachment_write_count, .. } = importer;
     tokio::task::block_in_place(|| model.save(output_directory))?;
     wait_until_members_are_connected(site).await?;
+    // The primary is about to leave this machine, and such a site is never cached.
+    if site.has_followers() {
+        set_restore_policy(site).await?;
+    }
     let archive = site.servers[0].get_observation().map(|observation| observation.archive.details.clone());
     site.kill_nodes().await?;
 

@@ -148,6 +148,10 @@ impl Site {
         Ok(site)
     }
 
+    pub fn has_followers(&self) -> bool {
+        self.layout.host_count > 1
+    }
+
     pub async fn wait_for_followers(&self) -> Result<()> {
         let list_missing = || self.hosts.list_missing_followers();
         let result = require_within(FOLLOWER_TIMEOUT, "all shards have started", || list_missing().is_empty()).await;
