@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt::Arguments;
 use std::time::Duration;
 
+use pallas_codec::keyring::Keyring;
 use pallas_wire::simulation::RareState;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -12,7 +13,7 @@ use strum::VariantArray;
 use crate::action::Action;
 use crate::fault::Fault;
 use crate::phase::Phase;
-use crate::settings::{Options, Settings};
+use crate::settings::{INITIAL_KEY, Options, Settings};
 use crate::violation::{Check, Violation};
 
 const MAX_STALL: Duration = Duration::from_secs(3);
@@ -58,6 +59,8 @@ pub enum Situation {
     BlockedBeyondFaultBound,
     FormatLevelRaised,
     OldDeviceAfterUpgrade,
+    BatchUnderLaterKey,
+    HistoryRekeyed,
     MessageFuzzed,
     StoredRowFuzzed,
 }
@@ -85,6 +88,8 @@ pub(crate) struct Environment {
     pub rng: ChaCha8Rng,
     pub options: Options,
     pub settings: Settings,
+    /// That of headquarters, which has every key.
+    pub keyring: Keyring,
     /// Once false, nothing stalls and no new fault is drawn.
     pub is_faulty: bool,
     /// The share of messages that are altered. No promise holds then, so only panics count.
@@ -103,6 +108,7 @@ impl Environment {
         Self {
             now: Duration::ZERO,
             settings: Settings::generate(&mut rng, seed, options),
+            keyring: Keyring::new(INITIAL_KEY),
             rng,
             options,
             is_faulty: true,

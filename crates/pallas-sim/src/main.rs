@@ -40,6 +40,9 @@ struct Arguments {
     /// Erase records in every seed.
     #[arg(long, global = true)]
     erasures: bool,
+    /// Replace the data key in every seed.
+    #[arg(long, global = true)]
+    rekeys: bool,
     /// Give every server two addresses.
     #[arg(long, global = true)]
     second_addresses: bool,
@@ -70,7 +73,7 @@ fn parse_seeds(text: &str) -> Result<Range<u64>, String> {
 }
 
 fn main() -> ExitCode {
-    let Arguments { command, seeds, trace, mutation, promises_only, floods, erasures, second_addresses, jobs } =
+    let Arguments { command, seeds, trace, mutation, promises_only, floods, erasures, rekeys, second_addresses, jobs } =
         Arguments::parse();
     if !SUPPORTS_MUTATIONS && (mutation.is_some() || matches!(command, Some(Command::Mutations))) {
         eprintln!("error: a release build has no mutations; use `cargo run --profile simulation -p pallas-sim`");
@@ -95,6 +98,7 @@ fn main() -> ExitCode {
         is_promises_only: promises_only,
         is_flood_forced: floods,
         is_erasure_forced: erasures,
+        is_rekey_forced: rekeys,
         has_second_addresses: second_addresses,
     };
     let is_success = match command {

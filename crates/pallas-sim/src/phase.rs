@@ -51,7 +51,7 @@ impl Phase {
                 Work::BuildSegment { positions, .. } if *positions.end() > committed?.archive.sealed.write => {
                     Self::SealBuild
                 }
-                Work::BuildSegment { .. } => Self::MergeBuild,
+                Work::BuildSegment { .. } | Work::ReencryptSegment(_) => Self::MergeBuild,
                 Work::BuildMetadata(_) => Self::ManifestBuild,
                 _ => return None,
             },

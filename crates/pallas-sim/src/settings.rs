@@ -4,7 +4,6 @@ use std::ops::Range;
 use std::time::Duration;
 
 use pallas_codec::cipher::DataKey;
-use pallas_codec::keyring::Keyring;
 use pallas_server_core::archive::{ArchiveConfig, RestorePolicy};
 use pallas_wire::quorum::FAULT_BOUND;
 use pallas_wire::simulation::Mutation;
@@ -15,7 +14,7 @@ use strum::VariantArray;
 
 use crate::fault::Fault;
 
-pub(crate) const KEYRING: Keyring = Keyring::new(DataKey([7; 32]));
+pub(crate) const INITIAL_KEY: DataKey = DataKey([7; 32]);
 
 pub(crate) const SERVER_COUNT: usize = 4;
 
@@ -30,6 +29,8 @@ pub struct Options {
     pub is_flood_forced: bool,
     /// Gives every seed erasures, which otherwise one in three has.
     pub is_erasure_forced: bool,
+    /// Gives every seed rekeys, which otherwise one in seven has.
+    pub is_rekey_forced: bool,
     /// Gives every server two addresses, to each of which the devices connect (rule S10).
     pub has_second_addresses: bool,
 }
@@ -111,6 +112,8 @@ pub(crate) struct Settings {
     pub has_backup: bool,
     /// Whether the apps also edit records that the operator erases.
     pub has_erasures: bool,
+    /// Whether headquarters replaces the data key.
+    pub has_rekeys: bool,
 }
 
 impl Settings {
@@ -182,7 +185,11 @@ impl Settings {
             ends_with_flood,
             has_backup,
             has_erasures: options.is_erasure_forced || seed.is_multiple_of(3),
+            has_rekeys: options.is_rekey_forced || seed % 7 == 2,
         };
+        if seed % 4 < 2 {
+            settings.archive.max_rekey_step_bytes = 2_000;
+        }
         if seed % 2 == 1 {
             settings.shrink_pages(seed);
         }

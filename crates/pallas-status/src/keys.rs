@@ -36,7 +36,7 @@ pub fn describe_key_problems(keys: &KeyStatus) -> Vec<Finding> {
 
 /// Describes the rewrite that follows a rekey, while it lasts.
 pub fn describe_rewrite(status: &ServerStatus) -> Option<Finding> {
-    let remaining_bytes = status.keys.remaining_bytes.filter(|_| !status.keys.is_rewrite_complete)?;
+    let remaining_bytes = status.keys.remaining_bytes.filter(|&bytes| bytes > 0)?;
     let total_bytes = (status.archive.stored_bytes + status.archive.manifest_bytes).max(1);
     let percent = (total_bytes.saturating_sub(remaining_bytes) * 100 / total_bytes).min(99) as u8;
     let finding = Finding::new(Headline::Rekeying).with_figure(&format!("{percent}%"));

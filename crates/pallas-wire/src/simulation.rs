@@ -143,6 +143,8 @@ pub enum RareState {
     ErasureSalvaged,
     ErasedWriteLogged,
     SegmentRewritten,
+    SegmentReencrypted,
+    RekeyCompleted,
     SegmentsMerged,
     MergeStaged,
     FragmentRepaired,

@@ -105,7 +105,7 @@ impl LiveRun {
             self.site.add_warning("the run reached its duration before the site had time to settle".to_owned());
         } else if tokio::time::timeout_at(deadline, wait_until(|| self.has_all_times())).await.is_err() {
             self.site.add_warning(
-                "the run ended before the server's copy was complete and the subscriptions were current".to_owned(),
+                "the run ended before the server's copy was complete and had the current key, and the subscriptions were current".to_owned(),
             );
         }
         Ok(())
@@ -115,6 +115,11 @@ impl LiveRun {
         let rebuilds = self.rebuilds.lock();
         rebuilds.iter().rfind(|rebuild| rebuild.server.is_serving()).is_none_or(|rebuild| rebuild.has_all_times())
             && self.subscription_loads.lock().iter().all(|loads| loads.lock().have_ended())
+            && self
+                .site
+                .find_leading_server()
+                .and_then(|server| server.get_observation())
+                .is_none_or(|last| !last.is_rewriting())
     }
 
     async fn sample_link(&self) {

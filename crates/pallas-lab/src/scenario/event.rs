@@ -48,6 +48,8 @@ pub enum ServerAction {
     Destroy,
     Pause,
     Resume,
+    /// Replaces the site's data key.
+    Rekey,
     Snapshot,
     /// Kills the server and puts its last snapshot in place of its disk. A later `start` runs it.
     Rollback,
@@ -215,6 +217,7 @@ impl EventKeys {
             "destroy" => ServerAction::Destroy,
             "pause" => ServerAction::Pause,
             "resume" => ServerAction::Resume,
+            "rekey" => ServerAction::Rekey,
             "snapshot" => ServerAction::Snapshot,
             "rollback" => ServerAction::Rollback,
             _ => bail!("unknown server action {name:?}"),

@@ -74,6 +74,12 @@ impl Fleet {
         Ok(std::fs::rename(new_path, path)?)
     }
 
+    pub(super) fn rekey_site(&self, server_name: &str) -> Result<()> {
+        let mut command = self.create_command(&["site", "rekey", "--site", &self.site_name, "--data-dir"]);
+        command.arg(self.directories.get_data_directory(server_name));
+        self.run_fleet_command(command)
+    }
+
     /// Issues the credential of a server that has none, for this site or for `site_name` in the same fleet.
     pub(super) fn ensure_server_credential(&self, name: &str, site_name: Option<&str>) -> Result<()> {
         let path = self.get_issued_path(name);

@@ -36,12 +36,19 @@ pub struct Observation {
     pub archive: ArchiveStatus,
     pub needed_devices: Option<serde::de::IgnoredAny>,
     findings: Vec<serde_json::Value>,
+    #[serde(default)]
+    keys: serde_json::Value,
 }
 
 impl Observation {
     /// Returns whether the first finding says that work is being saved.
     pub fn claims_saving(&self) -> bool {
         self.status.state == ServerState::Serving && self.findings.first().is_some_and(|first| first["level"] == "ok")
+    }
+
+    /// Returns whether part of the history still has an earlier key than the current one.
+    pub fn is_rewriting(&self) -> bool {
+        !self.keys["current_key"].is_null() && self.keys["is_rewrite_complete"] == false
     }
 
     /// Returns whether the server serves, and has every stripe on its disk.
@@ -212,6 +219,7 @@ impl Site {
                 self.execute_step(node, NodeAction::Snapshot).await
             }
             ServerAction::Rollback => self.stop_node(node, Fault::Rollback, Some(NodeAction::Rollback)).await,
+            ServerAction::Rekey => self.fleet.rekey_site(&node.name),
             ServerAction::Pause => self.set_paused(node, true).await,
             ServerAction::Resume => self.set_paused(node, false).await,
         }

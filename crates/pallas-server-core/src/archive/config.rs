@@ -59,6 +59,8 @@ pub struct ArchiveConfig {
     pub max_page_stripes: usize,
     /// The size of the stripes that one publication reads for the digests of its pages. A seal may wait for that.
     pub max_digested_bytes: u64,
+    /// The limit on the stripes that one step of a rekey replaces, and so on the work that a death wastes.
+    pub max_rekey_step_bytes: u64,
     /// With more attachments than this, scans and evaluations of readiness read them in slices, between which writes proceed.
     pub slice_stripe_count: usize,
 }
@@ -90,6 +92,7 @@ impl Default for ArchiveConfig {
             min_fragment_bytes: 4 << 10,
             max_range_bytes: 32 << 10,
             max_page_stripes: 256,
+            max_rekey_step_bytes: 64 << 20,
             max_digested_bytes: 128 << 20,
             slice_stripe_count: 1_024,
         }

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use pallas_codec::keyring::KeyId;
 use pallas_wire::compatibility::FormatLevel;
 use pallas_wire::holder_message::HolderRequest;
 use pallas_wire::ids::{LogPoint, Member};
@@ -50,6 +51,8 @@ pub(super) struct SharedState {
     pub quorum_needs: Vec<QuorumNeed>,
     /// The level of the last committed value.
     pub format_level: FormatLevel,
+    /// The key that the last committed value selects.
+    pub key_id: KeyId,
     /// The names of the running servers that are too old for `format_level`.
     pub outdated_servers: Vec<Arc<str>>,
     /// Whether a salvage may log further writes without the return of any device.
@@ -110,6 +113,7 @@ impl SharedState {
             space: None,
             quorum_needs: Vec::new(),
             format_level: FormatLevel::V0_4,
+            key_id: KeyId::INITIAL,
             outdated_servers: Vec::new(),
             min_seal_time: Instant::default(),
             is_salvaging: false,

@@ -6,6 +6,7 @@ use std::ops::RangeInclusive;
 use bytes::Bytes;
 use pallas_codec::entry::WritePosition;
 use pallas_codec::hash::Hash;
+use pallas_codec::keyring::KeyId;
 use pallas_wire::content::ContentChunk;
 use pallas_wire::ids::BranchId;
 use pallas_wire::stripe::{FragmentId, Stripe, StripeContent};
@@ -71,6 +72,28 @@ pub struct SegmentListing {
     pub has_gaps: bool,
 }
 
+/// One step of the rewrite of a sealed segment under the current key (rule K5).
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Reencryption {
+    pub positions: RangeInclusive<WritePosition>,
+    pub has_gaps: bool,
+    pub raw_bytes: u64,
+    pub attachment_count: usize,
+    /// All stripes of the segment, in order.
+    pub stripes: Vec<StripeContent>,
+    /// Those that get the current key. So does each block that names one of them.
+    pub selected: BTreeSet<Hash>,
+    /// Whether the others have it already.
+    pub is_last_step: bool,
+}
+
+impl Reencryption {
+    /// Returns the stripes of the new segment, given the new stripe of each replaced one.
+    pub fn replace_stripes(&self, replacements: &BTreeMap<Hash, StripeContent>) -> Vec<StripeContent> {
+        self.stripes.iter().map(|stripe| *replacements.get(&stripe.hash).unwrap_or(stripe)).collect()
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Work {
     /// Gives [`WorkOutput::Listed`].
@@ -111,6 +134,13 @@ pub enum Work {
         values: ErasedValues,
         max_bytes: u64,
     },
+    /// Gives [`WorkOutput::Filtered`]: those of `hashes` whose local stripes name the key `key_id`.
+    FilterStripesByKey {
+        key_id: KeyId,
+        hashes: Vec<Hash>,
+    },
+    /// Gives [`WorkOutput::Built`].
+    ReencryptSegment(Box<Reencryption>),
     /// Encrypts each payload as a local stripe. Gives [`WorkOutput::Built`], in the same order.
     BuildMetadata(Vec<Vec<u8>>),
     /// Stores `chunks` durably as one local stripe, which differs for each `salt`. Gives [`WorkOutput::Built`].
@@ -205,6 +235,7 @@ pub enum WorkOutput {
     /// For each list, its digests or the hash of a stripe whose local copy is missing or damaged.
     Digested(Vec<Result<HolderDigests, Hash>>),
     Surveyed(Box<ErasureSurvey>),
+    Filtered(Vec<Hash>),
     Writes(Vec<SalvagedWrite>),
     Planned {
         replay: Box<Replay>,

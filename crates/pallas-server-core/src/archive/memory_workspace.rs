@@ -4,21 +4,24 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use bytes::Bytes;
+use pallas_codec::cipher::DataKey;
 use pallas_codec::compression::{compress, decompress};
 use pallas_codec::entry::{LogEntry, WritePosition};
 use pallas_codec::hash::Hash;
+use pallas_codec::keyring::{KeyId, Keyring};
 use pallas_model::erasure::{ErasureIndex, remove_value};
 use pallas_wire::content::ContentChunk;
 use pallas_wire::query::{Query, QueryResult};
-use pallas_wire::stripe::{FragmentId, StripeContent};
+use pallas_wire::stripe::{FragmentId, StripeContent, verify_stripe};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::effect::{LocalInventory, SegmentListing, WorkError, WorkOutput};
+use super::effect::{LocalInventory, Reencryption, SegmentListing, WorkError, WorkOutput};
 use super::worker::{WorkResult, WorkspaceIo};
 use crate::erasure::{ErasedValues, ErasureSurvey, survey_erasures};
 use crate::salvage::QueryFailure;
 
+const CIPHER_DOMAIN: &str = "pallas memory stripe";
 const MAX_BLOCK_BYTES: usize = 1 << 30;
 const MIN_COMPRESSED_VALUE_BYTES: usize = 16 << 10;
 
@@ -76,6 +79,8 @@ impl MemoryEntry for LogEntry {
 #[derive(Clone, Debug)]
 pub struct MemoryWorkspace<Entry> {
     pub files: MemoryFiles,
+    /// Stripes are encrypted only after a rekey.
+    pub keyring: Keyring,
     /// The installed segments' entries, followed by whatever the caller has appended.
     pub log: Vec<Entry>,
     pub run_query: fn(&[Entry], Query) -> Result<QueryResult, QueryFailure>,
@@ -95,6 +100,7 @@ impl<Entry> MemoryWorkspace<Entry> {
         let run_query = |_: &[Entry], _| Err(QueryFailure("`run_query` is not set".into()));
         Self {
             files,
+            keyring: Keyring::new(DataKey([0; 32])),
             log: Vec::new(),
             run_query,
             attachment_interval: None,
@@ -146,7 +152,7 @@ impl<Entry: MemoryEntry> WorkspaceIo for MemoryWorkspace<Entry> {
     }
 
     fn ingest_stripe(&mut self, hash: Hash, stripe: &[u8]) -> WorkResult<()> {
-        let encoded = decompress(stripe, MAX_BLOCK_BYTES).map_err(WorkError::from_cause)?;
+        let encoded = decompress(&self.decrypt_stripe(stripe)?, MAX_BLOCK_BYTES).map_err(WorkError::from_cause)?;
         let (_first_position, entries): (u64, _) = postcard::from_bytes(&encoded).map_err(WorkError::from_cause)?;
         self.ingested.insert(hash, entries);
         Ok(())
@@ -168,7 +174,7 @@ impl<Entry: MemoryEntry> WorkspaceIo for MemoryWorkspace<Entry> {
         }
         if self.allows_pending_attachments && !pending.is_empty() {
             for stripe in sealed.iter().filter_map(|entry| self.encode_attachment(entry)) {
-                pending.remove(&Hash::compute(&stripe));
+                self.list_encryptions(&stripe).iter().for_each(|stripe| _ = pending.remove(&Hash::compute(stripe)));
             }
         }
         if let Some(&hash) = pending.first() {
@@ -203,13 +209,23 @@ impl<Entry: MemoryEntry> WorkspaceIo for MemoryWorkspace<Entry> {
     }
 
     fn write_content(&mut self, salt: [u8; 16], chunks: Vec<ContentChunk>) -> WorkResult<StripeContent> {
-        let stripe = postcard::to_stdvec(&(salt, chunks)).map_err(WorkError::from_cause)?;
+        let plaintext = postcard::to_stdvec(&(salt, chunks)).map_err(WorkError::from_cause)?;
+        let stripe = self.encrypt_stripe(self.keyring.get_current_id(), &plaintext);
         let content = describe_stripe(&stripe);
         self.write_stripe(content.hash, stripe.into()).map(|()| content)
     }
 
     fn decode_content(&self, stripe: &[u8]) -> WorkResult<Vec<ContentChunk>> {
-        Ok(postcard::from_bytes::<([u8; 16], _)>(stripe).map_err(WorkError::from_cause)?.1)
+        Ok(postcard::from_bytes::<([u8; 16], _)>(&self.decrypt_stripe(stripe)?).map_err(WorkError::from_cause)?.1)
+    }
+
+    fn reencrypt_stripes(&mut self, step: &Reencryption) -> WorkResult<BTreeMap<Hash, StripeContent>> {
+        let replace_stripe = |&hash: &Hash| {
+            let stripe = self.read_stripe(hash).and_then(|stripe| verify_stripe(hash, stripe));
+            let plaintext = self.decrypt_stripe(&stripe.ok_or(WorkError::Damaged(hash))?)?;
+            Ok((hash, self.store_stripe(self.encrypt_stripe(self.keyring.get_current_id(), &plaintext))?))
+        };
+        step.selected.iter().map(replace_stripe).collect()
     }
 
     fn survey_erasures(&self, after: WritePosition, seed: [u8; 32]) -> WorkResult<ErasureSurvey> {
@@ -265,7 +281,7 @@ impl<Entry: MemoryEntry> MemoryWorkspace<Entry> {
                 // A merge takes over the listed attachments, without reading them.
                 if self.block_ends.last().is_none_or(|&sealed_position| position > sealed_position) {
                     attachments.push(self.add_stripe(stripe)?);
-                } else if self.installed_stripes.contains(&Hash::compute(&stripe)) {
+                } else if let Some(stripe) = self.find_installed_stripe(&stripe) {
                     attachments.push(describe_stripe(&stripe));
                 }
             }
@@ -277,7 +293,41 @@ impl<Entry: MemoryEntry> MemoryWorkspace<Entry> {
         })
     }
 
-    fn add_stripe(&mut self, stripe: Vec<u8>) -> WorkResult<StripeContent> {
+    fn encrypt_stripe(&self, key_id: KeyId, plaintext: &[u8]) -> Vec<u8> {
+        if key_id == KeyId::INITIAL {
+            plaintext.to_vec()
+        } else {
+            self.keyring.encrypt_with(key_id, CIPHER_DOMAIN, plaintext)
+        }
+    }
+
+    fn decrypt_stripe(&self, stripe: &[u8]) -> WorkResult<Vec<u8>> {
+        if KeyId::from_ciphertext(stripe) == KeyId::INITIAL {
+            return Ok(stripe.to_vec());
+        }
+        self.keyring.decrypt(CIPHER_DOMAIN, stripe).map_err(WorkError::from_cause)
+    }
+
+    /// Lists the stripe of `plaintext` under each key.
+    fn list_encryptions(&self, plaintext: &[u8]) -> Vec<Vec<u8>> {
+        let later_keys = self.keyring.list_later_keys();
+        let key_ids = later_keys.iter().map(KeyId::from_key).chain([KeyId::INITIAL]);
+        key_ids.map(|id| self.encrypt_stripe(id, plaintext)).collect()
+    }
+
+    fn find_installed_stripe(&self, plaintext: &[u8]) -> Option<Vec<u8>> {
+        self.list_encryptions(plaintext)
+            .into_iter()
+            .find(|stripe| self.installed_stripes.contains(&Hash::compute(stripe)))
+    }
+
+    /// An installed stripe keeps its key.
+    fn add_stripe(&mut self, plaintext: Vec<u8>) -> WorkResult<StripeContent> {
+        let installed = self.find_installed_stripe(&plaintext);
+        self.store_stripe(installed.unwrap_or_else(|| self.encrypt_stripe(self.keyring.get_current_id(), &plaintext)))
+    }
+
+    fn store_stripe(&mut self, stripe: Vec<u8>) -> WorkResult<StripeContent> {
         let content = describe_stripe(&stripe);
         self.ingest_stripe(content.hash, &stripe)?;
         self.write_stripe(content.hash, stripe.into())?;

@@ -504,6 +504,12 @@ impl Archive {
         self.state.quarantine.branches.clone_from(&value.branches);
         self.state.quorum_needs = readiness::list_quorum_needs(value);
         self.state.format_level = value.membership.format_level;
+        self.state.key_id = value.membership.get_key_id();
+    }
+
+    pub(crate) fn get_rekey_progress(&self) -> maintenance::RekeyProgress {
+        let Phase::Serving(maintenance) = &self.phase else { return Default::default() };
+        maintenance.rekeyer.get_progress(self.state.key_id)
     }
 
     /// Returns the committed level, which bounds the formats that may be written (rule U2).

@@ -1,18 +1,18 @@
 //! Runs [`Work`] on a workspace. The real driver and the simulated ones differ only in their [`WorkspaceIo`].
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use bytes::Bytes;
 use pallas_codec::entry::WritePosition;
 use pallas_codec::hash::Hash;
-use pallas_codec::keyring::Keyring;
+use pallas_codec::keyring::{KeyId, Keyring};
 use pallas_wire::content::ContentChunk;
 use pallas_wire::query::{Query, QueryResult};
 use pallas_wire::stripe::{FragmentId, Stripe, StripeContent, verify_stripe};
 
 use super::coding::{StripeCoder, decrypt_metadata, encrypt_metadata};
-use super::effect::{LocalInventory, SegmentListing, Work, WorkError, WorkOutput};
+use super::effect::{LocalInventory, Reencryption, SegmentListing, Work, WorkError, WorkOutput};
 use super::manifest::HolderDigests;
 use crate::erasure::{ErasedValues, ErasureSurvey};
 use crate::salvage::{QueryFailure, read_writes};
@@ -23,6 +23,10 @@ pub type WorkResult<T = WorkOutput> = Result<T, WorkError>;
 pub trait WorkspaceIo {
     fn list_inventory(&self) -> WorkResult<LocalInventory>;
     fn read_stripe(&self, hash: Hash) -> Option<Bytes>;
+    /// Returns the key that a local stripe names.
+    fn read_key_id(&self, hash: Hash) -> Option<KeyId> {
+        Some(KeyId::from_ciphertext(&self.read_stripe(hash)?))
+    }
     /// Returns a verified stripe from a backup or another server's disk.
     fn read_seed_stripe(&self, _hash: Hash) -> Option<Bytes> {
         None
@@ -40,6 +44,8 @@ pub trait WorkspaceIo {
     /// See [`Work::BuildContent`].
     fn write_content(&mut self, salt: [u8; 16], chunks: Vec<ContentChunk>) -> WorkResult<StripeContent>;
     fn decode_content(&self, stripe: &[u8]) -> WorkResult<Vec<ContentChunk>>;
+    /// Returns the new stripe of each one that `step` has replaced.
+    fn reencrypt_stripes(&mut self, step: &Reencryption) -> WorkResult<BTreeMap<Hash, StripeContent>>;
     fn survey_erasures(&self, after: WritePosition, seed: [u8; 32]) -> WorkResult<ErasureSurvey>;
     /// See [`Work::RewriteSegment`].
     fn rewrite_segment(
@@ -75,6 +81,15 @@ pub fn run_work(io: &mut impl WorkspaceIo, keyring: &Keyring, work: Work) -> Wor
         Work::BuildSegment { positions, max_block_bytes } => io.build_segment(positions, max_block_bytes),
         Work::SurveyErasures { after, seed } => Ok(WorkOutput::Surveyed(io.survey_erasures(after, seed)?.into())),
         Work::RewriteSegment { positions, values, max_bytes } => io.rewrite_segment(positions, &values, max_bytes),
+        Work::FilterStripesByKey { key_id, mut hashes } => {
+            hashes.retain(|&hash| io.read_key_id(hash) == Some(key_id));
+            Ok(WorkOutput::Filtered(hashes))
+        }
+        Work::ReencryptSegment(step) => Ok(WorkOutput::Built {
+            stripes: step.replace_stripes(&io.reencrypt_stripes(&step)?),
+            attachment_count: step.attachment_count,
+            raw_bytes: step.raw_bytes,
+        }),
         Work::BuildMetadata(payloads) => {
             let stripes = payloads.iter().map(|payload| write_metadata(io, keyring, payload));
             Ok(WorkOutput::Built { attachment_count: 0, stripes: stripes.collect::<WorkResult<_>>()?, raw_bytes: 0 })

@@ -108,13 +108,15 @@ impl Server {
             has_current_key,
             is_revoked: membership.revocations.contains(key),
         });
+        let progress = self.context.archive.get_rekey_progress();
         KeyStatus {
             current_key: current.map(|order| order.key_id().to_string()),
             pending_key: newest.filter(|_| current.is_none()).map(|order| order.key_id().to_string()),
             missing_key,
             holders: holders.collect(),
             unlisted_servers,
-            ..KeyStatus::default()
+            remaining_bytes: progress.remaining_bytes,
+            is_rewrite_complete: progress.is_complete,
         }
     }
 }

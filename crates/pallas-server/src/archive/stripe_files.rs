@@ -5,11 +5,13 @@
 use std::collections::BTreeSet;
 use std::fs::{File, Metadata};
 use std::io::{self, ErrorKind, Read, Write};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
 use hex::FromHex;
 use pallas_codec::hash::Hash;
+use pallas_codec::keyring::{KEY_HEADER_SIZE, KeyId};
 use pallas_net::files::{create_directory_if_absent, ignore_not_found, remove_temporary_files};
 use pallas_server_core::archive::LocalInventory;
 use pallas_wire::stripe::{FragmentId, verify_stripe};
@@ -95,6 +97,15 @@ impl StripeFiles {
 
     pub fn read_file(&self, id: FileId) -> Option<Bytes> {
         self.access_file(id, |path| watch_operation(path, || std::fs::read(path))).ok().map(Bytes::from)
+    }
+
+    /// Returns the key that a stripe names, without reading the rest of it.
+    pub fn read_key_id(&self, hash: Hash) -> Option<KeyId> {
+        let read_header = |path: &Path| {
+            let mut header = [0; KEY_HEADER_SIZE];
+            std::fs::File::open(path)?.read_exact_at(&mut header, 0).map(|()| KeyId::from_ciphertext(&header))
+        };
+        self.access_file(FileId::Stripe(hash), |path| watch_operation(path, || read_header(path))).ok()
     }
 
     pub fn read_metadata(&self, hash: Hash) -> io::Result<Metadata> {

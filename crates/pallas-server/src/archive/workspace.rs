@@ -1,14 +1,15 @@
 //! A workspace on disk: stripe files and a record store.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use pallas_codec::entry::WritePosition;
 use pallas_codec::hash::Hash;
+use pallas_codec::keyring::KeyId;
 use pallas_server_core::archive::worker::{WorkResult, WorkspaceIo};
-use pallas_server_core::archive::{LocalInventory, SegmentListing, WorkError, WorkOutput};
+use pallas_server_core::archive::{LocalInventory, Reencryption, SegmentListing, WorkError, WorkOutput};
 use pallas_server_core::erasure::{ErasedValues, ErasureSurvey};
 use pallas_server_core::salvage::QueryFailure;
 use pallas_wire::content::ContentChunk;
@@ -68,6 +69,10 @@ impl WorkspaceIo for DiskWorkspace {
         self.files.read_file(FileId::Stripe(hash))
     }
 
+    fn read_key_id(&self, hash: Hash) -> Option<KeyId> {
+        self.files.read_key_id(hash)
+    }
+
     fn read_seed_stripe(&self, hash: Hash) -> Option<Bytes> {
         let read_seed = move |directory: &Path| StripeFiles::open_seed(directory).read_verified_stripe(hash);
         self.seed_directories.iter().find_map(|directory| read_with_timeout(directory, STRIPE_TIMEOUT, read_seed)?)
@@ -124,6 +129,10 @@ impl WorkspaceIo for DiskWorkspace {
 
     fn decode_content(&self, stripe: &[u8]) -> WorkResult<Vec<ContentChunk>> {
         Ok(self.store.decode_content(stripe)?)
+    }
+
+    fn reencrypt_stripes(&mut self, step: &Reencryption) -> WorkResult<BTreeMap<Hash, StripeContent>> {
+        Ok(self.store.reencrypt_segment(step, &|hash, stripe| self.files.write_file(FileId::Stripe(hash), &stripe))?)
     }
 
     fn survey_erasures(&self, after: WritePosition, seed: [u8; 32]) -> WorkResult<ErasureSurvey> {

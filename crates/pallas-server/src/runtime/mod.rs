@@ -99,7 +99,8 @@ pub async fn run_server(options: ServerOptions, shutdown: impl Future<Output = (
         archive: archive_config,
         ..
     } = options;
-    let keyring = credential.create_keyring()?;
+    // The storage must encrypt under the key that the state machine selects.
+    let keyring = copy.keyring.clone();
     let genesis_file = GenesisFile::new(directory.path(), keyring.clone());
     let disk_watchdog = DiskWatchdog::new(directory.path());
     let merge_policy = archive_config.merge_policy;

@@ -27,6 +27,7 @@ mod page;
 mod page_file;
 mod page_writer;
 mod query;
+mod reencryption;
 mod rewriter;
 mod rows;
 mod sealing;

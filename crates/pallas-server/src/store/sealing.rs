@@ -61,13 +61,13 @@ impl RecordStore {
         })
     }
 
-    fn run_builder(
+    pub(super) fn run_builder<Output>(
         &self,
         positions: PositionRange,
         erased_values: &ErasedValues,
         sink: StripeSink<'_>,
-        build: impl Fn(&SegmentBuilder<'_>, StripeSink<'_>) -> Result<(Arc<Segment>, BuiltSegment)>,
-    ) -> Result<BuiltSegment> {
+        build: impl Fn(&SegmentBuilder<'_>, StripeSink<'_>) -> Result<(Arc<Segment>, Output)>,
+    ) -> Result<Output> {
         let view = self.shared.get_view();
         let is_staged = *positions.end() > view.get_position();
         let staged_runs = is_staged.then(|| Some(self.staging.lock().as_ref()?.runs.clone())).flatten();
@@ -181,7 +181,7 @@ impl RecordStore {
         listings.iter().map(resolve_segment).collect()
     }
 
-    fn open_segment(&self, listing: &SegmentListing, positions: PositionRange) -> Result<Segment> {
+    pub(super) fn open_segment(&self, listing: &SegmentListing, positions: PositionRange) -> Result<Segment> {
         let (files, ingester) = (&self.shared.files, &self.shared.ingester);
         // Only a block tells which stripes are its values, so any other failure counts once all blocks are open.
         let (mut blocks, mut dictionary_parts, mut failures) = (Vec::new(), Vec::new(), Vec::new());

@@ -107,7 +107,7 @@ impl SharedState {
     }
 
     /// Returns the local stripe from which `file` is computed, if it is intact.
-    fn load_stripe(&self, file: FileName) -> Option<Bytes> {
+    pub fn load_stripe(&self, file: FileName) -> Option<Bytes> {
         let read_stripe = || self.stripe_source.read().as_ref().and_then(|source| source(file.id));
         verify_stripe(file.id, FileKind::STRIPE_KINDS.contains(&file.kind).then(read_stripe)??)
     }

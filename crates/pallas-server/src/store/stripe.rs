@@ -25,7 +25,7 @@ pub(super) enum StripePayload {
     DictionaryPart(PartHeader, Bytes),
     Block {
         block: Bytes,
-        /// The output of [`BlockMetadata::encode`].
+        /// The output of [`BlockMetadata::encode_verified`].
         metadata: Bytes,
     },
     /// A block of the one entry that a [`ValueReference`] names.
@@ -80,8 +80,12 @@ pub(super) struct Snapshot {
 }
 
 impl BlockMetadata {
-    fn encode(&self) -> Bytes {
-        compress(&postcard::to_stdvec(self).expect("postcard supports block metadata")).into()
+    pub fn encode_verified(&self) -> Result<Bytes> {
+        let encoded = compress(&postcard::to_stdvec(self).expect("postcard supports block metadata"));
+        Self::decode(&encoded)
+            .is_ok_and(|actual| actual == *self)
+            .then(|| encoded.into())
+            .ok_or(StoreError::VerificationFailed)
     }
 
     pub fn decode(encoded: &[u8]) -> Result<Self> {
@@ -96,10 +100,7 @@ pub(super) fn encode_block_stripe(
     entries: &[LogEntry],
     metadata: &BlockMetadata,
 ) -> Result<(Hash, Bytes)> {
-    let encoded_metadata = metadata.encode();
-    if !BlockMetadata::decode(&encoded_metadata).is_ok_and(|actual| actual == *metadata) {
-        return Err(StoreError::VerificationFailed);
-    }
+    let encoded_metadata = metadata.encode_verified()?;
     encode_stripe(keyring, dictionary, entries, |block| StripePayload::Block {
         block,
         metadata: encoded_metadata.clone(),

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use pallas_codec::entry::LogEntry;
 use pallas_codec::hash::Hash;
+use pallas_codec::keyring::KeyId;
 use pallas_codec::signing::PublicKey;
 use pallas_server_core::archive::{HolderDigests, Manifest, Segment};
 use pallas_wire::collection::ERASURE_COLLECTION;
@@ -36,6 +37,8 @@ const FULL_DEVICE_BYTES: u64 = 256 << 10;
 pub(crate) struct ArchiveMonitor {
     /// The keys of the devices from which a fault may have taken fragments.
     pub damaged_keys: BTreeSet<PublicKey>,
+    /// The key of each stripe that any server has built.
+    pub stripe_keys: BTreeMap<Hash, KeyId>,
     /// The plaintext of each manifest root and page that any server has built.
     metadata: BTreeMap<Hash, Vec<u8>>,
     /// Each proposed manifest, by its root.

@@ -13,7 +13,6 @@ use pallas_wire::register::{Extent, ExtentId, RegisterValue};
 use super::FAULT_BOUND;
 use super::register::RegisterMonitor;
 use crate::environment::{Environment, Situation};
-use crate::settings::KEYRING;
 use crate::trace::Summary;
 use crate::violation::Check;
 
@@ -164,7 +163,9 @@ impl TailMonitor {
     ) {
         match *effect {
             Effect::AppendBatch { ref ciphertext, .. } => {
-                let batch = EncryptedBatch::decrypt(&KEYRING, ciphertext.clone()).expect("a new batch decodes").batch;
+                let batch = EncryptedBatch::decrypt(&environment.keyring, ciphertext.clone())
+                    .expect("a new batch decodes")
+                    .batch;
                 let batches = self.batches.entry(batch.epoch).or_default();
                 let has_writes = !batch.writes.is_empty() || batch.chunk.is_some_and(|chunk| chunk.is_last);
                 if batch.position > batches.last_position {

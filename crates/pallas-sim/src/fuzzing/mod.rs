@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use pallas_codec::compression::{compress, decompress};
 use pallas_codec::hash::Hash;
+use pallas_codec::keyring::Keyring;
 use pallas_codec::mutation::mutate_bytes;
 use pallas_device_core::storage::{Storage, Table};
 use pallas_server_core::archive::{ArchiveEffect, Manifest, Work};
@@ -22,7 +23,7 @@ use self::mutator::mutate_value;
 use crate::action::Side;
 use crate::campaign::{Report, run_world};
 use crate::environment::Situation;
-use crate::settings::{KEYRING, Options, choose_value};
+use crate::settings::{INITIAL_KEY, Options, choose_value};
 use crate::world::World;
 
 const BATCH_ENCRYPTION_DOMAIN: &str = "pallas batch";
@@ -38,7 +39,10 @@ pub fn run_decoders(input: &[u8]) {
     let _ = Genesis::decode(input);
     // Authentication would stop almost any input before it reaches the decoder.
     for plaintext in [input, &compress(input)] {
-        let _ = EncryptedBatch::decrypt(&KEYRING, KEYRING.encrypt(BATCH_ENCRYPTION_DOMAIN, plaintext).into());
+        let _ = EncryptedBatch::decrypt(
+            &Keyring::new(INITIAL_KEY),
+            INITIAL_KEY.encrypt(BATCH_ENCRYPTION_DOMAIN, plaintext).into(),
+        );
     }
     let root =
         Stripe { content: StripeContent { hash: Hash::default(), size: 1 }, data_count: 1, locations: Vec::new() };
@@ -81,7 +85,11 @@ impl World {
             _ if self.environment.fuzzing_probability.is_none() => {}
             Effect::StoreGenesis(genesis) => self.fuzz_decoders(&genesis.encode()),
             Effect::AppendBatch { ciphertext, .. } => {
-                let compressed = KEYRING.decrypt(BATCH_ENCRYPTION_DOMAIN, ciphertext).expect("a new batch decrypts");
+                let compressed = self
+                    .environment
+                    .keyring
+                    .decrypt(BATCH_ENCRYPTION_DOMAIN, ciphertext)
+                    .expect("a new batch decrypts");
                 self.fuzz_decoders(&decompress(&compressed, MAX_MESSAGE_BYTES).expect("a new batch decompresses"));
             }
             Effect::Archive(ArchiveEffect::Run { work: Work::BuildMetadata(payloads), .. }) => {

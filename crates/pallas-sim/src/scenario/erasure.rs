@@ -50,7 +50,7 @@ impl Scenario<'_> {
     }
 
     /// Returns whether the manifest lists a store that no longer exists. A rewrite waits for it until it counts as lost.
-    fn has_missing_holder(&self) -> bool {
+    pub(super) fn has_missing_holder(&self) -> bool {
         let devices = self.assess_stores().list_surviving_devices().into_iter();
         let holders = BTreeSet::from_iter(devices.map(|index| self.world.devices[index].get_holder_id()));
         let (monitor, value) = (&self.world.monitor, self.world.monitor.register.get_committed_value());

@@ -175,14 +175,19 @@ impl Scenario<'_> {
 
     fn sign_order(&mut self, spare: usize, base: &RegisterValue) -> Option<()> {
         let revocations = self.list_signed_revocations();
-        let machine = &mut self.world.servers[spare].process.as_mut()?.machine;
+        let machine = &self.world.servers[spare].process.as_ref()?.machine;
         let request = machine.create_recovery_request().ok()?.select_unused_generation(&self.signed_generations)?;
         self.signed_generations.push(request.generation);
         let surviving_nodes = self.world.devices.iter().filter(|node| !node.is_destroyed);
         let outbox_writes = Vec::from_iter(surviving_nodes.flat_map(|node| node.storage.list_outbox()));
         self.world.history.start_branch(request.get_branch(), base, &outbox_writes);
-        machine
-            .force_recovery(OrderWithRevocations::from((request.sign(&self.world.fleet_key), revocations)))
+        let rekey_orders = self.world.carry_rekey_orders(request.get_branch());
+        let order = OrderWithRevocations { order: request.sign(&self.world.fleet_key), revocations, rekey_orders };
+        self.world.servers[spare]
+            .process
+            .as_mut()?
+            .machine
+            .force_recovery(order)
             .expect("a spare accepts the order that it requested");
         Some(())
     }

@@ -13,6 +13,7 @@ mod forced_recovery;
 mod partial_copies;
 mod readiness;
 mod recoverability;
+mod rekey;
 mod space;
 
 use std::time::Duration;
@@ -77,6 +78,7 @@ impl Scenario<'_> {
         self.heal_all_devices()?;
         self.verify_erasures()?;
         self.complete_copy()?;
+        self.verify_rewrite()?;
         self.verify_readiness()?;
         self.world.has_workload = true;
         self.start_partial_copy()?;

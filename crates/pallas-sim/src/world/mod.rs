@@ -6,6 +6,7 @@ mod erasure;
 mod faults;
 mod network;
 mod process;
+mod rekeys;
 mod releases;
 mod server;
 mod workload;
@@ -20,6 +21,7 @@ use rand::Rng;
 pub(crate) use self::device::DeviceNode;
 use self::faults::FaultPlan;
 pub(crate) use self::network::{Cut, Network};
+use self::rekeys::{RekeyPlan, create_keyring};
 use self::releases::ReleasePlan;
 pub(crate) use self::server::{ServerDisk, ServerNode, SiteBackup};
 pub(crate) use self::workload::LARGE_WRITE_COMPRESSED_BYTES;
@@ -59,6 +61,7 @@ pub(crate) struct World {
     pub site: Site,
     pub fault_plan: FaultPlan,
     release_plan: ReleasePlan,
+    rekey_plan: RekeyPlan,
     pub backup: Option<SiteBackup>,
     /// Whether servers start with `backup` as their seed directory.
     pub is_backup_seed: bool,
@@ -78,6 +81,8 @@ impl World {
         environment.schedule_action(Duration::ZERO, Action::Tick);
         environment.schedule_action(Duration::ZERO, Action::ClientRequest);
         let fleet_key = SigningKey::from_seed(&environment.rng.random());
+        let site = Site { fleet_key: fleet_key.public_key(), id: SiteId([1; 16]), name: "simulated".into() };
+        environment.keyring = create_keyring(&site, &fleet_key);
         Self {
             network: Network::default(),
             servers: (0..SERVER_COUNT).map(|index| ServerNode::new(&mut environment, index)).collect(),
@@ -86,10 +91,11 @@ impl World {
                 .collect(),
             history: History::default(),
             monitor: Monitor::default(),
-            site: Site { fleet_key: fleet_key.public_key(), id: SiteId([1; 16]), name: "simulated".into() },
+            site,
             fleet_key,
             fault_plan: FaultPlan::default(),
             release_plan,
+            rekey_plan: RekeyPlan::generate(seed, &environment.settings),
             backup: None,
             is_backup_seed: false,
             has_workload: true,
@@ -141,6 +147,7 @@ impl World {
         }
         self.run_due_upgrades();
         self.set_restore_policy();
+        self.run_due_rekeys();
         self.discover_servers(TICK_INTERVAL);
         self.environment.schedule_action(TICK_INTERVAL, Action::Tick);
     }

@@ -16,7 +16,7 @@ pub struct KeyStatus {
     pub holders: Vec<KeyHolderStatus>,
     /// The running servers that are not among `holders`, and have stopped asking for pre-votes since a rekey.
     pub unlisted_servers: Vec<Arc<str>>,
-    /// The size of the stripes that still have an earlier key. `None` until a serving server has surveyed them.
+    /// The size of the local stripes that still have an earlier key. `None` until a serving server has surveyed them.
     pub remaining_bytes: Option<u64>,
     /// Whether the devices' copy of the history has only the current key.
     pub is_rewrite_complete: bool,

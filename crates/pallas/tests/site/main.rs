@@ -28,6 +28,7 @@ mod quick_start;
 mod read_errors;
 mod readiness;
 mod rebuild;
+mod rekey;
 mod seeds;
 mod server_disk;
 mod server_faults;

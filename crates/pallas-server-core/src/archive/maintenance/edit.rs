@@ -142,7 +142,7 @@ fn promote_segment(manifest: &mut Manifest, positions: &RangeInclusive<WritePosi
     let first_index = manifest.segments.iter().position(|input| input.positions.start() == positions.start())?;
     let last_index = manifest.segments.iter().position(|input| input.positions.end() == positions.end())?;
     RareState::SegmentsMerged.record();
-    merged.new_attachments.clear();
+    (merged.new_attachments, merged.is_erasure) = Default::default();
     merged.has_gaps = manifest.segments[first_index..=last_index].iter().any(|input| input.has_gaps);
     manifest.segments.splice(first_index..=last_index, [merged]);
     Some(())

@@ -22,7 +22,7 @@ use crate::archive::airtime::estimate_placement_airtime;
 use crate::archive::context::Context;
 use crate::archive::manifest::{Manifest, Segment};
 use crate::archive::placement::{Durability, Planner, Redundancy};
-use crate::archive::space::SpaceUse;
+use crate::archive::space::{Balances, SpaceUse};
 use crate::archive::status::JobKind;
 
 /// A staged segment that repair could not widen within this many presence slots is dropped.
@@ -196,7 +196,6 @@ fn choose_merge_data_count(
     planner: &Planner,
     inputs: &[Segment],
 ) -> Option<u8> {
-    let input_stripes = inputs.iter().flat_map(|input| manifest.iter_built_stripes(input));
     // A new server that lacks the presence statistics would take the holders that it has not met yet for lost.
     let mut locations = inputs
         .iter()
@@ -207,20 +206,31 @@ fn choose_merge_data_count(
     {
         return None;
     }
-    let data_count = input_stripes.map(|stripe| stripe.data_count).max()?.min(planner.layout.data_count);
-    let holder_count = planner.redundancy.get_target_count(data_count).min(planner.device_count());
-    let min_online_count = if planner.layout.is_spread() { 2 * usize::from(data_count) } else { holder_count / 2 };
-    let min_online_count = min_online_count.max(usize::from(data_count) + 2 * FAULT_BOUND);
-    let stored_bytes = sum_rewritten_bytes(manifest, inputs);
     let balances = context.compute_balances(manifest);
+    let data_count = choose_result_data_count(manifest, planner, &balances, inputs)?;
     // A result that full devices keep from becoming as durable as its inputs would only stay staged.
     let compute_margin =
         |input| manifest.iter_built_stripes(input).map(|stripe| compute_required_margin(planner, stripe)).min();
     let required_count = inputs.iter().filter_map(compute_margin).max()? + i32::from(data_count);
     let candidates = balances.devices.iter().filter(|device| device.get_available_bytes(SpaceUse::Bulk) > 0);
-    let has_space =
-        stored_bytes <= balances.compute_max_bytes(SpaceUse::Surplus) && candidates.count() as i32 >= required_count;
-    (has_space && balances.count_writable_devices(SpaceUse::Bulk) >= min_online_count).then_some(data_count)
+    let has_space = sum_rewritten_bytes(manifest, inputs) <= balances.compute_max_bytes(SpaceUse::Surplus)
+        && candidates.count() as i32 >= required_count;
+    has_space.then_some(data_count)
+}
+
+/// Returns the lowest k of the stripes that replace `inputs`, or `None` while too few devices can take them.
+pub(super) fn choose_result_data_count(
+    manifest: &Manifest,
+    planner: &Planner,
+    balances: &Balances,
+    inputs: &[Segment],
+) -> Option<u8> {
+    let input_stripes = inputs.iter().flat_map(|input| manifest.iter_built_stripes(input));
+    let data_count = input_stripes.map(|stripe| stripe.data_count).max().unwrap_or(1).min(planner.layout.data_count);
+    let holder_count = planner.redundancy.get_target_count(data_count).min(planner.device_count());
+    let min_online_count = if planner.layout.is_spread() { 2 * usize::from(data_count) } else { holder_count / 2 };
+    let min_online_count = min_online_count.max(usize::from(data_count) + 2 * FAULT_BOUND);
+    (balances.count_writable_devices(SpaceUse::Bulk) >= min_online_count).then_some(data_count)
 }
 
 /// Returns the margin that the replacement of `stripe` needs. Margin above the target does not count: narrowing may
@@ -233,12 +243,8 @@ fn compute_required_margin(planner: &Planner, stripe: &Stripe) -> i32 {
 
 /// Returns what each new stripe of `result` must survive, or `None` if it replaces no stripe.
 pub(super) fn find_required_durability(manifest: &Manifest, planner: &Planner, result: &Segment) -> Option<Durability> {
-    let kept_hashes = FxHashSet::from_iter(&result.stripes);
     let inputs = || manifest.segments.iter().filter(|input| result.contains(input));
-    let iter_replaced = || {
-        let stripes = inputs().flat_map(|input| manifest.iter_built_stripes(input));
-        stripes.filter(|stripe| !kept_hashes.contains(&stripe.hash())).map(Arc::as_ref)
-    };
+    let iter_replaced = || inputs().flat_map(|input| manifest.list_replaced_stripes(input, result)).map(Arc::as_ref);
     // An erasure does not wait for the few lost devices that the fault bound allows for, but it waits for a shift.
     let ignores_lost_holders = inputs().any(|input| input.positions == result.positions)
         && planner.count_long_absent_holders(iter_replaced()) <= FAULT_BOUND;
@@ -258,9 +264,7 @@ fn is_as_durable_as_inputs<'a>(
 ) -> bool {
     let compute_margin = |stripe: &Arc<Stripe>| compute_required_margin(planner, stripe);
     let inputs = || manifest.segments.iter().filter(|input| merged.contains(input));
-    let merged_hashes = FxHashSet::from_iter(&merged.stripes);
-    let iter_replaced =
-        |input| manifest.iter_built_stripes(input).filter(|stripe| !merged_hashes.contains(&stripe.hash()));
+    let iter_replaced = |input| manifest.list_replaced_stripes(input, merged).into_iter();
     let input_margins = inputs().filter_map(|input| iter_replaced(input).map(compute_margin).min());
     let required_margin = input_margins.max().unwrap_or(0);
     let input_stripes = || inputs().flat_map(iter_replaced);

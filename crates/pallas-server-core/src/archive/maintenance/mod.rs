@@ -20,6 +20,7 @@ mod page_upgrade;
 mod presence_loader;
 mod publisher;
 mod readiness_monitor;
+mod rekeying;
 mod repair;
 mod rewrite_steps;
 mod rewriting;
@@ -53,6 +54,8 @@ pub(super) use self::page_repair::{is_mobile, iter_pages_without_mobile_copy};
 use self::presence_loader::PresenceLoader;
 use self::publisher::{Commit, Publisher};
 use self::readiness_monitor::ReadinessMonitor;
+pub(crate) use self::rekeying::RekeyProgress;
+use self::rekeying::Rekeyer;
 use self::repair::Repairer;
 use self::rewriting::Rewriter;
 use self::sealing::Sealer;
@@ -93,6 +96,7 @@ pub(super) struct Maintenance {
     attachment_scanner: AttachmentScanner,
     merger: Merger,
     rewriter: Rewriter,
+    pub rekeyer: Rekeyer,
     importer: Importer,
     readiness: ReadinessMonitor,
     drills: DrillRunner,
@@ -141,6 +145,7 @@ impl Maintenance {
             attachment_scanner: AttachmentScanner::default(),
             merger: Merger::new(),
             rewriter: Rewriter::default(),
+            rekeyer: Rekeyer::default(),
             importer: Importer::default(),
             readiness: ReadinessMonitor::default(),
             drills: DrillRunner::new(context),
@@ -304,6 +309,9 @@ impl Maintenance {
         }
         match result {
             result if self.local_files.owns_job(job) => self.local_files.on_finished(context, job, result),
+            result if self.rekeyer.owns_job(job) => {
+                self.rekeyer.on_surveyed(context, &self.jobs, &mut self.publisher, &self.manifest, result)
+            }
             result if self.rewriter.owns_job(job) => self.rewriter.on_finished(context, result),
             Ok(WorkOutput::Built { stripes, attachment_count, raw_bytes }) => {
                 let outcome = self.jobs.on_built(context, &self.manifest, job, stripes, attachment_count, raw_bytes);
@@ -375,14 +383,17 @@ impl Maintenance {
                 vec![Edit::Append { placed: PlacedSegment { segment: create_segment(positions), new_stripes }, sealed }]
             }
             Purpose::Merge { positions, space_use, .. } => {
-                let placed = PlacedSegment { segment: create_segment(positions), new_stripes };
-                if space_use == SpaceUse::Erasure {
+                let is_erasure = space_use == SpaceUse::Erasure;
+                let placed =
+                    PlacedSegment { segment: Segment { is_erasure, ..create_segment(positions) }, new_stripes };
+                if is_erasure {
                     let sizes =
                         placed.new_stripes.iter().map(|stripe| stripe.fragment_size() * stripe.locations.len() as u64);
                     tracing::info!(fragment_bytes = sizes.sum::<u64>(), "placed stripes that replace erased ones");
                 }
                 let is_short = context.state.space.is_some_and(|space| space.shortage.is_some());
                 if is_short
+                    && is_erasure
                     && rewrite_steps::is_rewrite_final(
                         context,
                         &self.manifest,
@@ -474,6 +485,7 @@ impl Maintenance {
         self.local_files.on_manifest_changed(previous.list_segments() != self.manifest.list_segments());
         self.stripe_states.on_manifest_changed(context, &self.manifest);
         self.merger.is_check_due = true;
+        self.rekeyer.on_committed(context.now);
     }
 
     pub fn run_due_work(&mut self, context: &mut Context) {
@@ -557,7 +569,11 @@ impl Maintenance {
             {
                 self.garbage.schedule_next_burst(context);
             }
+            let is_local = self.stripe_states.create_local_filter();
+            self.rekeyer.survey_if_due(context, &self.jobs, &self.manifest, self.root.sealed, is_local);
             if !self.importer.expects_chunks(context) && !self.rewriter.is_busy(context.now) {
+                let excluded_positions = &self.rewriter.waiting_positions;
+                self.rekeyer.start_step_if_due(context, &mut self.jobs, &self.manifest, excluded_positions, is_local);
                 self.merger.start_merge_if_due(
                     context,
                     &mut self.jobs,

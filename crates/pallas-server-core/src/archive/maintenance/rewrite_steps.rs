@@ -22,8 +22,8 @@ use crate::erasure::ErasedValues;
 /// The limit on the new stripes of one rewrite, for which repair waits.
 const MAX_STEP_BYTES: u64 = 32 << 20;
 
-/// Returns the edits that keep staged segments from delaying the removal of `stored_values`. A merge is dropped.
-/// A rewrite stops waiting for full devices once `is_overdue`.
+/// Returns the edits that keep staged segments from delaying the removal of `stored_values`. A merge or a
+/// step of a rekey is dropped. A rewrite stops waiting for full devices once `is_overdue`.
 pub(super) fn resolve_staged_segments(
     context: &Context,
     manifest: &Manifest,
@@ -32,7 +32,7 @@ pub(super) fn resolve_staged_segments(
 ) -> Vec<Edit> {
     let resolve_segment = |staged: &Segment| {
         stored_values.iter().find(|(_, position)| staged.positions.contains(position))?;
-        if is_merge(manifest, staged) {
+        if !staged.is_erasure {
             return Some(Edit::Unstage(staged.positions.clone()));
         }
         (is_overdue && is_rewrite_final(context, manifest, staged, manifest.iter_segment_stripes(staged)))
@@ -41,20 +41,15 @@ pub(super) fn resolve_staged_segments(
     manifest.staged_segments.iter().filter_map(resolve_segment).collect()
 }
 
-/// Returns whether `staged` is the result of a merge, as opposed to a rewrite.
-fn is_merge(manifest: &Manifest, staged: &Segment) -> bool {
-    manifest.segments.iter().all(|input| input.positions != staged.positions)
-}
-
 /// Returns the edits that drop every staged merge. Each is a second copy, whose space a rewrite needs more.
 pub(super) fn drop_staged_merges(manifest: &Manifest) -> Vec<Edit> {
-    let merges = manifest.staged_segments.iter().filter(|staged| is_merge(manifest, staged));
+    let merges = manifest.staged_segments.iter().filter(|staged| !staged.is_erasure);
     merges.map(|staged| Edit::Unstage(staged.positions.clone())).collect()
 }
 
 /// Returns whether space may be why [`start_rewrite`] has failed: no rewrite is staged, and an online device is full.
 pub(super) fn is_start_blocked_by_space(context: &Context, manifest: &Manifest) -> bool {
-    manifest.staged_segments.iter().all(|staged| is_merge(manifest, staged))
+    manifest.staged_segments.iter().all(|staged| !staged.is_erasure)
         && context.compute_balances(manifest).count_writable_devices(SpaceUse::Erasure)
             < context.presence.count_eligible_devices()
 }

@@ -24,7 +24,7 @@ use crate::archive::status::JobKind;
 use crate::erasure::ErasureSurvey;
 
 /// The scans in which repair may widen a staged rewrite, before it gives up the devices that are full.
-const MAX_AWAITED_SCANS: u32 = 4;
+pub(super) const MAX_AWAITED_SCANS: u32 = 4;
 /// With the default `retry_delay`, a step that keeps failing is repeated every 8 minutes.
 const MAX_BACKOFF_DOUBLINGS: u32 = 8;
 

@@ -53,6 +53,9 @@ pub struct Segment {
     /// The attachments of a staged segment that its inputs lack. Only the stripes of 0.1 have attachments within blocks.
     #[serde(skip)]
     pub(super) new_attachments: Vec<Hash>,
+    /// Whether a staged segment removes erased values from its one input.
+    #[serde(skip)]
+    pub(super) is_erasure: bool,
 }
 
 impl Segment {
@@ -63,8 +66,8 @@ impl Segment {
         stripes: Vec<Hash>,
         attachment_count: usize,
     ) -> Self {
-        let (subpages, new_attachments) = Default::default();
-        Self { positions, raw_bytes, has_gaps: false, page: None, subpages, stripes, attachment_count, new_attachments }
+        let (has_gaps, page, subpages, new_attachments, is_erasure) = Default::default();
+        Self { positions, raw_bytes, has_gaps, page, subpages, stripes, attachment_count, new_attachments, is_erasure }
     }
 
     /// Returns the other stripes, and those of attachments.
@@ -251,6 +254,24 @@ impl Manifest {
     pub(super) fn iter_root_pages(&self) -> impl Iterator<Item = &Arc<Stripe>> {
         let hashes = self.iter_all_segments().filter_map(|segment| segment.page).chain(self.presence_page);
         hashes.filter_map(|hash| self.get_stripe(hash))
+    }
+
+    /// Iterates over the root and the page of the presence statistics.
+    pub(super) fn iter_root_hashes(&self) -> impl Iterator<Item = Hash> {
+        self.root.into_iter().chain(self.presence_page)
+    }
+
+    /// Lists the stripes of `input` that `result` replaces. Attachments count only if `result` is a rewrite with new ones,
+    /// because a merge takes them over, and an erasure needs no replacement for those that it removes.
+    pub(super) fn list_replaced_stripes(&self, input: &Segment, result: &Segment) -> Vec<&Arc<Stripe>> {
+        let (records, attachments) = input.split_stripes();
+        let has_new_attachments = input.positions == result.positions && {
+            let listed = FxHashSet::from_iter(attachments);
+            result.split_stripes().1.iter().any(|hash| !listed.contains(hash))
+        };
+        let (candidates, kept) =
+            (if has_new_attachments { &input.stripes } else { records }, FxHashSet::from_iter(&result.stripes));
+        candidates.iter().filter(|hash| !kept.contains(hash)).filter_map(|&hash| self.get_stripe(hash)).collect()
     }
 
     pub fn iter_segment_stripes<'a>(&'a self, segment: &'a Segment) -> impl Iterator<Item = &'a Arc<Stripe>> {

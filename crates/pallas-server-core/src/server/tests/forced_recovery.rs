@@ -24,12 +24,12 @@ use crate::ServerState::{Electing, Serving, Standby};
 use crate::annotation::is_generated_by_salvage;
 
 /// Returns the devices that a flood would destroy, and the others.
-fn split_devices(cluster: &Cluster) -> (Vec<usize>, Vec<usize>) {
+pub(super) fn split_devices(cluster: &Cluster) -> (Vec<usize>, Vec<usize>) {
     let survivors = cluster.list_devices_except(&[cluster.list_voters(0), cluster.list_ensemble(0)].concat());
     (cluster.list_devices_except(&survivors), survivors)
 }
 
-fn start_blocked_spare(cluster: &mut Cluster, survivors: &[usize]) -> usize {
+pub(super) fn start_blocked_spare(cluster: &mut Cluster, survivors: &[usize]) -> usize {
     cluster.isolate_server(0);
     let spare = cluster.start_spare(survivors);
     cluster.run_for_seconds(30);

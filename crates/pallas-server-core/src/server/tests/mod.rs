@@ -9,6 +9,7 @@ mod erasure;
 mod forced_recovery;
 mod format_levels;
 mod identity;
+mod rekeys;
 mod returns;
 mod revocation_lists;
 mod server_node;

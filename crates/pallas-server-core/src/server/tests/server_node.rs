@@ -40,8 +40,13 @@ pub struct ServerNode {
     pub closed_connections: Vec<ConnectionId>,
 }
 
-fn create_workspace() -> MemoryWorkspace<LogEntry> {
+pub fn create_signing_key(index: u8) -> SigningKey {
+    SigningKey::from_seed(&[200 + index; 32])
+}
+
+fn create_workspace(keyring: &Keyring) -> MemoryWorkspace<LogEntry> {
     let mut workspace = MemoryWorkspace::<LogEntry>::new(MemoryFiles::default(), ENTRIES_PER_STRIPE);
+    workspace.keyring = keyring.clone();
     workspace.run_query = |log, query| Ok(answer_from_log(log, &query, &[], &Default::default()).result.unwrap());
     workspace
 }
@@ -55,12 +60,14 @@ fn fill_log_gaps(log: &mut Vec<LogEntry>) {
 
 impl ServerNode {
     pub fn start(now: Instant, index: u8, disk: ServerDisk, max_voter_count: usize) -> Self {
-        let signing_key = SigningKey::from_seed(&[200 + index; 32]);
+        let signing_key = create_signing_key(index);
+        let keyring =
+            Keyring::for_holder(KEYRING.get_initial_key().clone(), create_site().create_key_holder(&signing_key), &[]);
         let peer = Peer::new(signing_key.public_key(), format!("server-{index}"), Role::Server);
         let config = ServerConfig {
             site: create_site(),
             signing_key,
-            keyring: KEYRING,
+            keyring: keyring.clone(),
             genesis: disk.genesis.clone(),
             archive: ArchiveConfig { max_voter_count, max_ensemble_size: 8, ..ArchiveConfig::default() },
             random_seed: [index; 32],
@@ -69,8 +76,8 @@ impl ServerNode {
             machine: Server::new(now, config),
             peer,
             disk,
-            workspace: create_workspace(),
-            salvage_workspace: create_workspace(),
+            workspace: create_workspace(&keyring),
+            salvage_workspace: create_workspace(&keyring),
             stop_reason: None,
             closed_connections: Vec::new(),
         }
@@ -92,6 +99,7 @@ impl ServerNode {
     }
 
     fn run_effect(&mut self, effect: Effect) -> Option<Event> {
+        let keyring = self.workspace.keyring.clone();
         match effect {
             Effect::StoreGenesis(_) if self.disk.fails_genesis_write => Some(Event::DiskFailed("no space left".into())),
             Effect::StoreGenesis(genesis) => {
@@ -110,16 +118,16 @@ impl ServerNode {
             }
             Effect::Archive(ArchiveEffect::Run { job, workspace: Workspace::Salvage, work }) => {
                 let result = if matches!(work, Work::DiscardScratch) {
-                    self.salvage_workspace = create_workspace();
+                    self.salvage_workspace = create_workspace(&keyring);
                     Ok(WorkOutput::Done)
                 } else {
-                    run_work(&mut self.salvage_workspace, &KEYRING, work)
+                    run_work(&mut self.salvage_workspace, &keyring, work)
                 };
                 Some(Event::Archive(ArchiveEvent::Finished { job, result }))
             }
             Effect::Archive(ArchiveEffect::Run { job, work, .. }) => Some(Event::Archive(ArchiveEvent::Finished {
                 job,
-                result: run_work(&mut self.workspace, &KEYRING, work),
+                result: run_work(&mut self.workspace, &keyring, work),
             })),
             Effect::Close(connection) => {
                 self.closed_connections.push(connection);

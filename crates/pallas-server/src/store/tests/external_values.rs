@@ -17,7 +17,7 @@ use super::fixture::{Fixture, KEYRING};
 use super::writes::{create_change, create_key};
 use crate::store::{BuiltSegment, StoreError};
 
-fn put_chunk(fixture: &mut Fixture, id: &str) {
+pub(super) fn put_chunk(fixture: &mut Fixture, id: &str) {
     let mut chunk = vec![0_u8; 200_000];
     fixture.rng.fill(&mut chunk[..]);
     fixture.apply_write([create_change(CHUNK_COLLECTION, id, Operation::Put, chunk)]);

@@ -13,6 +13,7 @@ mod history_scan;
 mod indexes;
 mod queries;
 mod recovery;
+mod reencryption;
 mod roles;
 mod segment_sizes;
 mod segments;

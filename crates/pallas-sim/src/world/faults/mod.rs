@@ -275,6 +275,7 @@ impl World {
         self.servers[server].process.as_mut()?.machine.revoke_key(revocation).ok()?;
         self.environment.print_trace(format_args!("s{server} revokes s{revoked}"));
         self.servers[revoked].is_revoked = true;
+        self.request_rekey();
         Some(())
     }
 }

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use pallas_codec::entry::{LogEntry, WriteId};
 use pallas_codec::hash::Hash;
+use pallas_codec::keyring::Keyring;
 use pallas_server_core::archive::ArchiveEvent;
 use pallas_server_core::archive::memory_workspace::MemoryWorkspace;
 use pallas_server_core::archive::worker::WorkspaceIo;
@@ -16,13 +17,13 @@ use super::ServerDisk;
 use super::disk::StoredBatch;
 use crate::action::ServerTask;
 use crate::environment::Situation;
-use crate::settings::KEYRING;
 use crate::violation::Check;
 use crate::world::World;
 
 #[derive(Clone)]
 pub(crate) struct SiteBackup {
     pub value: LocalValue,
+    keyring: Keyring,
     stripes: BTreeMap<Hash, Bytes>,
     batches: Vec<StoredBatch>,
     /// The writes that the server had saved.
@@ -36,14 +37,15 @@ impl SiteBackup {
     }
 
     fn read_tail(&self) -> LocalTail {
-        LocalTail::read(&KEYRING, &self.value.value, self.batches.iter().map(|batch| batch.ciphertext.clone()))
+        LocalTail::read(&self.keyring, &self.value.value, self.batches.iter().map(|batch| batch.ciphertext.clone()))
     }
 
     /// Returns the writes of an offline export, or `None` if it fails.
     fn export_writes(&self) -> Option<Vec<WriteId>> {
         let mut workspace = MemoryWorkspace::<LogEntry>::new(Default::default(), 1);
+        workspace.keyring = self.keyring.clone();
         if let Some(root) = &self.value.value.archive.manifest {
-            let manifest = LocalManifest::read(&KEYRING, root.hash(), |hash| self.stripes.get(&hash).cloned())?;
+            let manifest = LocalManifest::read(&self.keyring, root.hash(), |hash| self.stripes.get(&hash).cloned())?;
             for hash in manifest.segments.iter().flat_map(|segment| &segment.stripes) {
                 workspace.ingest_stripe(*hash, &self.stripes[hash]).ok()?;
             }
@@ -74,6 +76,7 @@ impl World {
         let read_stripe = |hash| Some((hash, verify_stripe(hash, disk.files.stripes.get(&hash)?.clone())?));
         let backup = SiteBackup {
             value: value.clone(),
+            keyring: self.environment.keyring.clone(),
             stripes: list_retained_stripes([&value.summary]).into_iter().filter_map(read_stripe).collect(),
             batches: disk.batches.iter().filter(|batch| batch.is_synced).cloned().collect(),
             saved_writes: list_write_ids(&process.workers.live.log),

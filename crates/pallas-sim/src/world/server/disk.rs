@@ -6,6 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use pallas_codec::entry::LogEntry;
 use pallas_codec::hash::Hash;
+use pallas_codec::keyring::{KeyId, Keyring};
 use pallas_model::execution::answer_from_log;
 use pallas_server_core::archive::memory_workspace::{MemoryFiles, MemoryWorkspace};
 use pallas_server_core::archive::worker::{WorkResult, run_work};
@@ -19,7 +20,6 @@ use rand::Rng;
 use crate::action::ServerTask;
 use crate::checks::History;
 use crate::environment::{Environment, Situation};
-use crate::settings::KEYRING;
 use crate::settings::Settings;
 use crate::trace::Abbreviated;
 use crate::violation::Check;
@@ -115,8 +115,9 @@ pub(super) struct Workers {
 }
 
 impl Workers {
-    pub fn new(settings: &Settings) -> Self {
+    pub fn new(settings: &Settings, keyring: Keyring) -> Self {
         let mut live = MemoryWorkspace::new(MemoryFiles::default(), settings.entries_per_stripe);
+        live.keyring = keyring;
         live.run_query = |log, query| {
             answer_from_log(log, &query, &[], &Default::default())
                 .result
@@ -137,6 +138,7 @@ impl Workers {
     }
 
     fn run_work(&mut self, files: &mut MemoryFiles, workspace: Workspace, work: Work) -> WorkResult {
+        let keyring = self.live.keyring.clone();
         match work {
             Work::CompareScratch if self.live.log.starts_with(&self.scratch.log) => Ok(WorkOutput::Done),
             Work::CompareScratch => Err(WorkError::from_cause("the drill restored another history")),
@@ -150,20 +152,21 @@ impl Workers {
                     Work::InstallSegments(_) => self.salvage.log.clear(),
                     _ => {}
                 }
-                run_work(&mut self.salvage, &KEYRING, work)
+                run_work(&mut self.salvage, &keyring, work)
             }
             Work::DiscardScratch => {
                 self.scratch = MemoryWorkspace::new(MemoryFiles::default(), 1);
+                self.scratch.keyring = keyring;
                 Ok(WorkOutput::Done)
             }
-            work if workspace == Workspace::Scratch => run_work(&mut self.scratch, &KEYRING, work),
+            work if workspace == Workspace::Scratch => run_work(&mut self.scratch, &keyring, work),
             work => {
                 let saved_length = self.live.log.len();
                 let is_import =
                     matches!(&work, Work::BuildSegment { positions, .. } if positions.start().0 > saved_length as u64);
                 self.live.log.extend(self.staged_entries.iter().filter(|_| is_import).cloned());
                 std::mem::swap(files, &mut self.live.files);
-                let result = run_work(&mut self.live, &KEYRING, work);
+                let result = run_work(&mut self.live, &keyring, work);
                 std::mem::swap(files, &mut self.live.files);
                 self.live.log.truncate(if is_import { saved_length } else { usize::MAX });
                 result
@@ -268,6 +271,15 @@ impl World {
                         for stripe in stripes.iter().filter(|_| environment.settings.has_erasures) {
                             let entries = workers.live.get_stripe_entries(stripe.hash).to_vec();
                             self.monitor.archive.stripe_entries.insert(stripe.hash, entries);
+                        }
+                        for (hash, stripe) in
+                            stripes.iter().filter_map(|stripe| disk.files.stripes.get_key_value(&stripe.hash))
+                        {
+                            self.monitor
+                                .archive
+                                .stripe_keys
+                                .entry(*hash)
+                                .or_insert_with(|| KeyId::from_ciphertext(stripe));
                         }
                         self.monitor.archive.record_stripes(branch, stripes, payloads)
                     }

@@ -18,13 +18,14 @@ pub(crate) use self::backup::SiteBackup;
 pub(crate) use self::disk::ServerDisk;
 use self::disk::Workers;
 use super::process::ProcessClock;
+use super::rekeys::create_keyring;
 use super::{Credential, World};
 use crate::action::{Action, NetworkAction, ServerTask, Side};
 use crate::checks::{SpaceMonitor, StallMonitor};
 use crate::environment::{Counter, Environment};
 use crate::fault::Fault;
 use crate::phase::Phase;
-use crate::settings::{KEYRING, choose_value};
+use crate::settings::choose_value;
 use crate::violation::Check;
 
 /// A phase's fault strikes after fewer effects than this, which covers one message to each member.
@@ -88,10 +89,11 @@ impl World {
         }
         environment.print_trace(format_args!("s{index} starts"));
         let max_format_level = self.release_plan.get_server_release(index).get_format_level();
+        let keyring = create_keyring(&self.site, &node.credential.signing_key);
         let config = ServerConfig {
             site: self.site.clone(),
             signing_key: node.credential.signing_key.clone(),
-            keyring: KEYRING,
+            keyring: keyring.clone(),
             genesis: node.disk.genesis.clone(),
             archive: ArchiveConfig { max_format_level, ..environment.settings.archive.clone() },
             random_seed: environment.rng.random(),
@@ -103,7 +105,7 @@ impl World {
             backup.seed_disk(&mut node.disk);
             machine.add_local_value(backup.value.clone());
         }
-        let workers = Workers::new(&environment.settings);
+        let workers = Workers::new(&environment.settings, keyring);
         node.process = Some(ServerProcess {
             machine,
             clock,
@@ -216,11 +218,15 @@ impl World {
     fn start_effect(&mut self, index: usize, mut effect: Effect) {
         self.monitor.observe_effect(&mut self.environment, &self.history, &effect);
         self.check_partial_copy(index, &effect);
+        if let Effect::AppendBatch { ciphertext, .. } = &effect {
+            self.check_batch_key(index, ciphertext);
+        }
         if let Some(process) = &mut self.servers[index].process {
             process.stall_monitor.observe_effect(&effect);
             process.space_monitor.observe_effect(&effect);
             if let Effect::AppendBatch { ciphertext, .. } = &effect {
-                let batch = EncryptedBatch::decrypt(&KEYRING, ciphertext.clone()).expect("a new batch decodes");
+                let batch = EncryptedBatch::decrypt(&self.environment.keyring, ciphertext.clone())
+                    .expect("a new batch decodes");
                 process.stall_monitor.observe_batch(&batch);
                 process.space_monitor.observe_batch(&batch);
             }

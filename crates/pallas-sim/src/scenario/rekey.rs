@@ -1,0 +1,45 @@
+//! The end of the rewrite that follows a rekey.
+
+use pallas_codec::keyring::KeyId;
+
+use super::{Scenario, StageResult};
+use crate::environment::Situation;
+use crate::violation::Check;
+
+impl Scenario<'_> {
+    /// Requires that the rewrite completes, and that the committed manifest then lists no stripe of an earlier key (rule K5).
+    pub(super) fn verify_rewrite(&mut self) -> StageResult {
+        let settings = &self.world.environment.settings;
+        // A rewrite needs space for a second copy of a stripe.
+        if !settings.has_rekeys || !settings.has_ample_storage() || settings.storage_cap_bytes.start < 1 << 20 {
+            return Ok(());
+        }
+        self.wait_until("the history has the current key", |scenario| {
+            scenario.get_key_id() == KeyId::INITIAL || scenario.is_rewrite_complete() || scenario.has_missing_holder()
+        })?;
+        if self.is_rewrite_complete() {
+            let (monitor, key_id) = (&self.world.monitor, self.get_key_id());
+            let values = monitor.register.get_committed_value().into_iter();
+            let mut stripes = values.flat_map(|value| monitor.archive.iter_required_stripes(value));
+            let outdated = stripes.find(|stripe| monitor.archive.stripe_keys[&stripe.hash()] != key_id);
+            let description = format_args!("the rewrite is complete, but {outdated:?} has an earlier key");
+            self.world.environment.require(Check::Rule("K5"), outdated.is_none(), description);
+            self.world.environment.record_situation(Situation::HistoryRekeyed);
+        }
+        Ok(())
+    }
+
+    fn get_key_id(&self) -> KeyId {
+        self.world.monitor.register.get_committed_value().map_or(KeyId::INITIAL, |value| value.membership.get_key_id())
+    }
+
+    fn is_rewrite_complete(&self) -> bool {
+        let epoch = self.world.monitor.register.get_committed_value().map(|value| value.version().epoch.into());
+        self.world.servers.iter().flat_map(|node| &node.process).any(|process| {
+            let status = process.machine.get_status(process.clock.get_local_time(self.world.environment.now));
+            status.keys.is_rewrite_complete
+                && Some(status.epoch) == epoch
+                && status.keys.current_key == Some(self.get_key_id().to_string())
+        })
+    }
+}
