@@ -726,12 +726,16 @@ components:
         max: {$ref: "#/components/schemas/Scalar"}
     Subscription:
       type: object
-      required: [name, selection, complete, position, failure]
+      required: [name, selection, complete, position, age_ms, failure]
       properties:
         name: {type: string}
         selection: {$ref: "#/components/schemas/Selection"}
         complete: {type: boolean}
         position: {type: [integer, "null"], format: int64}
+        age_ms:
+          description: The time since the subscription last had every saved write. Null until it is complete, and if that time is unknown.
+          type: [integer, "null"]
+          format: int64
         failure: {oneOf: [{$ref: "#/components/schemas/Error"}, {type: "null"}]}
     SubscriptionPage:
       type: object

@@ -17,6 +17,8 @@
 export const COLLECTIONS = ["patients", "stock"];
 
 const REQUEST_TIMEOUT_MS = 30_000;
+/** A current subscription on a large site has an age of up to 10 s. */
+const MAX_CURRENT_AGE_MS = 30_000;
 
 // The fragment of a URL is never sent to a web server.
 const settings = new URLSearchParams(location.hash.slice(1));
@@ -94,8 +96,24 @@ export async function listItems(path, parameters, limit) {
 }
 
 /**
+ * Returns a sentence about a subscription of this age, unless it is current.
+ * @param {number | null} ageMs
+ */
+function describeAge(ageMs) {
+  if (ageMs === null) return "This list may be out of date.";
+  if (ageMs <= MAX_CURRENT_AGE_MS) return undefined;
+  const units = /** @type {const} */ ([
+    ["day", 86_400_000],
+    ["hour", 3_600_000],
+    ["minute", 60_000],
+  ]);
+  const [unit, unitMs] = units.find(([, ms]) => ageMs >= ms) ?? ["second", 1000];
+  return `This list was last updated ${new Intl.RelativeTimeFormat("en").format(-Math.floor(ageMs / unitMs), unit)}.`;
+}
+
+/**
  * Lists records from `subscription`. Until that is complete, it asks the server, or takes what the device has.
- * A subscription with a `failure` keeps its records at an older position, which `warning` reports.
+ * `warning` reports a subscription that is old, or that keeps its records at an older position after a `failure`.
  * @template Item
  * @param {string} subscription
  * @param {string} path
@@ -104,9 +122,9 @@ export async function listItems(path, parameters, limit) {
  * @returns {Promise<{items: Item[], hasMore: boolean, isComplete: boolean, warning?: string}>}
  */
 export async function listRecords(subscription, path, parameters, limit) {
-  /** @type {{complete: boolean, failure: {message: string} | null}} */
-  const { complete, failure } = await sendRequest("GET", `/subscriptions/${subscription}`);
+  /** @type {{complete: boolean, age_ms: number | null, failure: {message: string} | null}} */
+  const { complete, age_ms: ageMs, failure } = await sendRequest("GET", `/subscriptions/${subscription}`);
   const query = complete ? { ...parameters, subscription } : { ...parameters, partial: "true" };
-  const warning = complete && failure ? `This list may be out of date: ${failure.message}` : undefined;
-  return { ...(await listItems(path, query, limit)), warning };
+  const warning = failure ? `This list may be out of date: ${failure.message}` : describeAge(ageMs);
+  return { ...(await listItems(path, query, limit)), warning: complete ? warning : undefined };
 }

@@ -1,12 +1,14 @@
 //! The difference between two versions of a value.
 //!
 //! zstd with the old version as its prefix would give a delta too. Its header and its entropy coding, however, would keep
-//! the connection's compression from matching the new text with that of other records.
+//! the compression of the frame from matching the new text with that of other records.
 
 use serde::{Deserialize, Serialize};
 
 /// The bytes that find a match. A shorter match would hardly save its step.
 const MIN_MATCH_BYTES: usize = 8;
+/// A shorter match elsewhere in the base is mostly a chance one, and splits text that compresses as well whole.
+const MIN_MOVED_MATCH_BYTES: usize = 16;
 const MAX_TABLE_BITS: u32 = 20;
 
 /// A delta is a sequence of these in postcard.
@@ -39,7 +41,7 @@ pub fn compute_delta(base: &[u8], target: &[u8]) -> Vec<u8> {
         // The first candidate continues after a replacement of the same length, such as that of a timestamp.
         let aligned = measure_match(copy_end + index - literal_start);
         let (length, start) = std::cmp::max_by_key(measure_match(table[hash_window(window)]), aligned, |pair| pair.0);
-        if length < MIN_MATCH_BYTES {
+        if length < MIN_MOVED_MATCH_BYTES && aligned.0 < MIN_MATCH_BYTES {
             index += 1;
             continue;
         }
@@ -98,7 +100,7 @@ mod tests {
             }
             let delta = compute_delta(&base, &target);
             assert_eq!(apply_delta(&base, &delta, target.len()), Some(target));
-            assert!(alphabet_size == 2 || delta.len() <= 10 + 35 * edit_count, "{} bytes", delta.len());
+            assert!(alphabet_size == 2 || delta.len() <= 20 + 45 * edit_count, "{} bytes", delta.len());
         }
     }
 

@@ -16,4 +16,5 @@ pub mod mutation;
 mod property_testing;
 pub mod rekey;
 pub mod signing;
+pub mod stream_compression;
 pub mod versioned;

@@ -239,6 +239,11 @@ impl Device {
         self.client.set_subscription(storage, name, selection)
     }
 
+    /// Sets the time at which the ages of subscriptions are measured. `time_ms` is the wall clock, since 1970.
+    pub fn set_clocks(&mut self, now: Instant, time_ms: i64) {
+        (self.client.ages.now, self.client.ages.time_ms) = (now, time_ms);
+    }
+
     pub fn list_subscriptions(&self) -> Vec<SubscriptionStatus> {
         self.client.list_subscriptions()
     }

@@ -42,6 +42,8 @@ pub struct SubscriptionStatus {
     pub selection: Selection,
     /// The device holds every selected record as of this position or a later one. `None` during the first load.
     pub position: Option<WritePosition>,
+    /// The time since the subscription last had every saved write. `None` during the first load, and if it is unknown.
+    pub age: Option<std::time::Duration>,
     /// Why the last attempt to update the subscription failed.
     pub error: Option<ClientError>,
 }

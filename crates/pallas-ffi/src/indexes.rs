@@ -40,6 +40,8 @@ pub struct SubscriptionStatus {
     selection: Selection,
     /// The device holds every selected record as of this position. Absent during the first load.
     position: Option<WritePosition>,
+    /// The time since the subscription last had every saved write. Absent during the first load, and if it is unknown.
+    age_ms: Option<u64>,
     failure: Option<String>,
 }
 
@@ -81,8 +83,9 @@ impl Device {
     }
 
     pub async fn list_subscriptions(&self) -> Result<Vec<SubscriptionStatus>> {
-        let convert_status = |pallas_device::SubscriptionStatus { name, selection, position, error }| {
-            SubscriptionStatus { name, selection, position, failure: error.map(|error| error.to_string()) }
+        let convert_status = |pallas_device::SubscriptionStatus { name, selection, position, age, error }| {
+            let age_ms = age.map(|age| age.as_millis() as u64);
+            SubscriptionStatus { name, selection, position, age_ms, failure: error.map(|error| error.to_string()) }
         };
         Ok(self.0.list_subscriptions().await?.into_iter().map(convert_status).collect())
     }

@@ -59,6 +59,7 @@ async def write_online(device: pallas.Device) -> None:
     await device.subscribe("stock", pallas.Selection.PREFIX(collection="stock", prefix=""))
     while (await device.list_subscriptions())[0].position is None:
         await asyncio.sleep(0.05)
+    assert (await device.list_subscriptions())[0].age_ms is not None
 
 
 async def write_offline(device: pallas.Device) -> str:

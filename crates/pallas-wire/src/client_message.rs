@@ -15,7 +15,7 @@ use crate::content::ContentPart;
 use crate::envelope::Envelope;
 use crate::erasure::{BranchPosition, InformedWrites, UntaggedPosition};
 use crate::ids::BranchId;
-use crate::push::{FollowSet, FrameReceipt, PushFrame};
+use crate::push::{EncodedFrame, FollowSet, FrameReceipt};
 use crate::query::{Query, QueryAnswer};
 use crate::snapshot::{SnapshotReceipt, SnapshotReply};
 use crate::transport::Priority;
@@ -237,7 +237,7 @@ pub enum ClientReply {
     /// The site's format level is below 5, so content travels in its writes. From release 0.5.
     ContentDeclined,
     /// From release 0.5.
-    Frame(PushFrame),
+    Frame(EncodedFrame),
     /// Belongs to the [`Query::Snapshot`] with this read id, unless a [`Self::Read`] refuses that. From release 0.5.
     Snapshot(u64, SnapshotReply),
 }

@@ -6,11 +6,13 @@
 use bytes::Bytes;
 use pallas_codec::entry::{LogEntry, ProducerId, WriteId, WritePosition};
 use pallas_codec::hash::Hash;
+use pallas_codec::stream_compression::StreamHistory;
 use serde::{Deserialize, Serialize};
 
 use crate::bounded::deserialize_bounded;
 use crate::index::IndexDefinition;
 use crate::query::{ChangeFilter, Page, Query, Selection};
+use crate::transport::MAX_MESSAGE_BYTES;
 
 /// A device follows nothing from more than this many positions behind the saved one.
 pub const MAX_FOLLOWED_SPAN: u64 = 100_000;
@@ -58,10 +60,41 @@ pub struct FrameId {
     pub index: u64,
 }
 
+/// A [`PushFrame`], compressed against the earlier ones of its set, and so only with what its device may read.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EncodedFrame {
+    pub id: FrameId,
+    /// Whether both sides first forget those earlier frames, which may have erased values.
+    restarts_history: bool,
+    size: usize,
+    data: Bytes,
+}
+
+impl EncodedFrame {
+    pub fn new(id: FrameId, frame: &PushFrame, history: &mut StreamHistory, restarts_history: bool) -> Self {
+        if restarts_history {
+            *history = StreamHistory::default();
+        }
+        let (data, size) = history.compress(&postcard::to_stdvec(frame).expect("postcard supports every field"));
+        Self { id, restarts_history, size, data: data.into() }
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        self.data.len()
+    }
+
+    /// Returns `None` if the frame is corrupt.
+    pub fn decode(&self, history: &mut StreamHistory) -> Option<PushFrame> {
+        if self.restarts_history {
+            *history = StreamHistory::default();
+        }
+        postcard::from_bytes(&history.decompress(&self.data, self.size.min(MAX_MESSAGE_BYTES))?).ok()
+    }
+}
+
 /// The next page of every follow of a set, from one state of the saved log. Its envelope names the epoch.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PushFrame {
-    pub id: FrameId,
     pub position: WritePosition,
     /// As in [`crate::query::QueryAnswer`].
     pub included_writes: Vec<WriteId>,

@@ -21,16 +21,21 @@ const MAX_SELECTION_BYTES: usize = 2048;
 
 impl Cache {
     /// A subscription is complete only once the device also has the index definitions that its queries need.
-    pub fn list_subscriptions(&self) -> Vec<SubscriptionStatus> {
+    pub fn list_subscriptions(&self, get_age: impl Fn(Slot) -> Option<std::time::Duration>) -> Vec<SubscriptionStatus> {
         let definitions =
             self.find_slot(INDEX_COLLECTION).and_then(|slot| self.subscriptions[&slot].get_complete_state());
-        let subscriptions = self.subscriptions.values().filter(|subscription| subscription.name != INDEX_COLLECTION);
+        let subscriptions = self.subscriptions.iter().filter(|(_, subscription)| subscription.name != INDEX_COLLECTION);
         subscriptions
-            .map(|subscription| SubscriptionStatus {
-                name: subscription.name.clone(),
-                selection: subscription.selection.clone(),
-                position: definitions.and(subscription.get_complete_state()).map(|(_, snapshot)| snapshot.position),
-                error: subscription.error.clone(),
+            .map(|(&slot, Subscription { name, selection, error, .. })| {
+                let state = definitions.and(self.subscriptions[&slot].get_complete_state());
+                let (position, age) = (state.map(|(_, snapshot)| snapshot.position), state.and(get_age(slot)));
+                SubscriptionStatus {
+                    name: name.clone(),
+                    selection: selection.clone(),
+                    position,
+                    age,
+                    error: error.clone(),
+                }
             })
             .collect()
     }

@@ -8,11 +8,12 @@ use std::time::Duration;
 
 use pallas_codec::delta::apply_delta;
 use pallas_codec::entry::{LogEntry, RecordKey, WritePosition};
+use pallas_codec::stream_compression::StreamHistory;
 use pallas_model::record::MAX_RECORD_BYTES;
 use pallas_wire::client_message::{ClientRequest, ReadAnswer};
 use pallas_wire::push::{
-    BaseHash, Follow, FollowSet, FollowTarget, FrameId, FramePart, FrameReceipt, MAX_FOLLOW_COUNT, MAX_FOLLOWED_SPAN,
-    PushFrame, PushedState, RecordChange,
+    BaseHash, EncodedFrame, Follow, FollowSet, FollowTarget, FrameId, FramePart, FrameReceipt, MAX_FOLLOW_COUNT,
+    MAX_FOLLOWED_SPAN, PushFrame, PushedState, RecordChange,
 };
 use pallas_wire::query::{Page, Query, QueryAnswer, QueryResult, Record, RecordUpdate, Selection};
 use pallas_wire::time::Instant;
@@ -34,6 +35,7 @@ pub(super) struct Following {
     follows: Vec<(Follow, Consumer)>,
     is_set_outdated: bool,
     next_frame_id: FrameId,
+    history: StreamHistory,
     /// The writes below this outbox index were sealed when the set was sent.
     released_end_index: u64,
     /// The reads of streams that are neither followed nor sent, because no write follows their position yet.
@@ -86,12 +88,15 @@ impl Client {
 
     /// Returns whether a subscription or stream can learn of the next saved write only by a notice.
     pub(super) fn needs_saved_notice(&self) -> bool {
-        let is_current = |(_, snapshot): (_, crate::cache::Snapshot)| snapshot.position >= self.get_saved_position();
-        let mut subscriptions = self.cache.subscriptions.iter();
         !self.following.waiting_reads.is_empty()
-            || subscriptions.any(|(&slot, subscription)| {
-                subscription.get_complete_state().is_some_and(is_current) && !self.following.is_followed(slot)
-            })
+            || self.cache.subscriptions.keys().any(|&slot| self.awaits_notice(slot))
+    }
+
+    /// Returns whether the subscription in `slot` has every write that the server has announced, and gets no frames.
+    pub(super) fn awaits_notice(&self, slot: Slot) -> bool {
+        let state = self.cache.subscriptions[&slot].get_complete_state();
+        state.is_some_and(|(_, snapshot)| snapshot.position >= self.get_saved_position())
+            && !self.following.is_followed(slot)
     }
 
     /// Follows what can be followed, and tells the server if that has changed.
@@ -123,7 +128,7 @@ impl Client {
         let Self { following, session: Some(session), outbox, .. } = self else { return Ok(()) };
         if std::mem::take(&mut following.is_set_outdated) {
             following.next_frame_id = FrameId { set_number: following.next_frame_id.set_number + 1, index: 0 };
-            following.released_end_index = outbox.indexes().start;
+            (following.history, following.released_end_index) = (StreamHistory::default(), outbox.indexes().start);
             session.requests.retain(|request| !matches!(request, ClientRequest::Follow(_)));
             session.requests.push(ClientRequest::Follow(FollowSet {
                 number: following.next_frame_id.set_number,
@@ -247,11 +252,17 @@ impl Client {
         &mut self,
         now: Instant,
         storage: &mut dyn Storage,
-        PushFrame { id, position, included_writes, parts }: PushFrame,
+        encoded: EncodedFrame,
     ) -> Result<(), StorageError> {
+        let id = encoded.id;
         if id != self.following.next_frame_id || self.following.is_set_outdated {
             return Ok(());
         }
+        let Some(PushFrame { position, included_writes, parts }) = encoded.decode(&mut self.following.history) else {
+            self.following.is_set_outdated = true;
+            return Ok(());
+        };
+        self.session.iter_mut().for_each(|session| session.raise_saved_position(position));
         (self.following.next_frame_id.index, self.following.has_frame_request) = (id.index + 1, false);
         let (mut parts, mut lost_bases) = (BTreeMap::from_iter(parts), Vec::new());
         let create_answer =

@@ -1,6 +1,7 @@
 //! The part of a device that serves its apps.
 
 mod access;
+mod ages;
 mod app_reads;
 mod deletions;
 mod erasure;
@@ -40,6 +41,7 @@ use pallas_wire::time::Instant;
 use rand::Rng;
 
 use self::access::ReadAccess;
+use self::ages::SubscriptionAges;
 use self::app_reads::AppRead;
 use self::erasure::ErasurePoll;
 use self::following::Following;
@@ -87,6 +89,7 @@ pub struct Client {
     snapshots: Snapshots,
     subscription_reads: Vec<SubscriptionRead>,
     following: Following,
+    pub(crate) ages: SubscriptionAges,
     progress: UploadProgress,
     /// The first index of the outbox when the last write was refused for lack of space.
     full_outbox_start: Option<u64>,
@@ -134,6 +137,7 @@ impl Client {
             snapshots: Snapshots::default(),
             subscription_reads: Vec::new(),
             following: Following::default(),
+            ages: SubscriptionAges::load(storage)?,
             events: VecDeque::new(),
             next_deadline: None,
         })
@@ -149,7 +153,7 @@ impl Client {
     }
 
     pub fn list_subscriptions(&self) -> Vec<SubscriptionStatus> {
-        self.cache.list_subscriptions()
+        self.cache.list_subscriptions(|slot| self.ages.get_age(slot))
     }
 
     /// See [`crate::Device::get_branch_history`].
@@ -280,10 +284,7 @@ impl Client {
             ClientReply::Snapshot(read_id, reply) => {
                 return self.handle_snapshot_reply(now, storage, ReadId(read_id), reply);
             }
-            ClientReply::Frame(frame) => {
-                session.raise_saved_position(frame.position);
-                return self.handle_frame(now, storage, frame);
-            }
+            ClientReply::Frame(frame) => return self.handle_frame(now, storage, frame),
             ClientReply::Read { read_id, result } => {
                 session.gate.record_answer(|| measure_client_bytes(&result));
                 session.raise_saved_position(result.as_ref().map(|read| read.answer.position).unwrap_or_default());
@@ -329,6 +330,7 @@ impl Client {
         let release_deadline = self.release_sealed_writes(storage)?.then_some(now);
         self.start_due_purge(storage)?;
         let poll_deadline = self.poll_subscriptions(now, storage)?;
+        self.update_ages(now, storage)?;
         let inquiry_deadline = self.missing_writes.poll_inquiry(now, storage, &mut self.session)?;
         let is_serving = self.session.as_ref().is_some_and(Session::is_serving);
         let stall_deadline =

@@ -63,6 +63,10 @@ impl Client {
         }
         let outcome = self.store_subscription_page(storage, &page)?;
         let is_stored = matches!(outcome, PageOutcome::Stored);
+        let state = self.cache.subscriptions[&page.slot].get_complete_state();
+        if is_stored && state.is_some_and(|(_, snapshot)| snapshot.position >= page.observation.snapshot.position) {
+            self.ages.record_current(now, page.slot);
+        }
         let (subscriptions, mut context) = self.borrow_subscriptions(now, storage);
         subscriptions.finish_page(&mut context, &page, outcome);
         Ok(is_stored)

@@ -71,6 +71,10 @@ pub struct Server {
     pub extra_slice_count: usize,
     /// Whether the snapshots read no further page.
     pub delays_snapshots: bool,
+    /// The index of a follow that the next frame ends.
+    pub ended_follow: Option<u16>,
+    /// Collects the requests while it is set.
+    pub requests: Option<Vec<ClientRequest>>,
 }
 
 impl Server {
@@ -85,6 +89,7 @@ impl Server {
     }
 
     pub fn create_reply(&mut self, request: ClientRequest) -> Option<ClientReply> {
+        self.requests.iter_mut().for_each(|requests| requests.push(request.clone()));
         Some(match request {
             ClientRequest::Inquire(ids) => {
                 ClientReply::Logged { receipts: ids.iter().filter_map(|id| self.receipts.get(id).copied()).collect() }
@@ -133,9 +138,9 @@ impl Server {
         let position = self.get_position();
         let follower = self.follower.as_mut().filter(|follower| !follower.is_empty() && !follower.awaits_receipt())?;
         let is_forced = is_forced || follower.is_behind(position);
-        follower
-            .create_frame(&self.log[..], &mut RecentChanges::default(), FRAME_BYTES, is_forced)
-            .map(ClientReply::Frame)
+        let mut frame = follower.create_frame(&self.log[..], &mut RecentChanges::default(), FRAME_BYTES, is_forced)?;
+        frame.parts.extend(self.ended_follow.take().map(|index| (index, pallas_wire::push::FramePart::Ended)));
+        Some(ClientReply::Frame(follower.encode_frame(&self.log[..], &frame)))
     }
 
     fn save_offer(&mut self, request: &ClientRequest) -> ClientReply {

@@ -7,6 +7,7 @@ mod damage;
 mod deletions;
 mod erasure;
 mod fixture;
+mod following;
 mod full_store;
 mod packs;
 mod power_loss;

@@ -205,9 +205,8 @@ fn a_subscription_with_a_permanent_error_is_not_complete() {
     let mut fixture = create_ward_subscriber(1);
     fixture.exchange_messages();
     fixture.server.save_change(create_change("other", Put, json!({})));
-    let Some(ClientReply::Frame(frame)) = fixture.take_replies().pop() else { panic!("expected a frame") };
-    let parts = vec![(0, pallas_wire::push::FramePart::Ended)];
-    fixture.deliver_reply(ClientReply::Frame(pallas_wire::push::PushFrame { parts, ..frame }));
+    fixture.server.ended_follow = Some(0);
+    fixture.run_round_trip();
     fixture.now = fixture.now + Duration::from_secs(10);
     let mut replies = fixture.take_replies();
     let Some(ClientReply::Read { result, .. }) = replies.last_mut() else { panic!("expected a poll") };

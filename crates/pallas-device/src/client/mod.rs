@@ -32,6 +32,7 @@ use self::deferred_reads::ReadRecording;
 pub use self::feeds::ChangeFeed;
 pub use self::findings::list_figures;
 pub use self::reads::{Answer, ConflictPage, EntryPage, ListOptions, RecordPage};
+pub(crate) use self::writes::get_time_ms;
 use crate::runtime::{Command, Engine, HostEvent, NetworkMonitor, Responder, start_driver};
 use crate::{DeviceOptions, OpenError, PowerNeeds, Status};
 

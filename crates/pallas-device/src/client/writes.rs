@@ -152,7 +152,7 @@ impl Device {
     }
 }
 
-pub(super) fn get_time_ms() -> i64 {
+pub(crate) fn get_time_ms() -> i64 {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as i64
 }
 

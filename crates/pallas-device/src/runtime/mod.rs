@@ -218,7 +218,9 @@ impl<'a> Driver<'a> {
                 Some(received) = self.block_worker.results.recv() => block = Some(received),
                 () = tokio::time::sleep(deadline - wait_start) => {}
             }
-            let result = if self.get_time() - wait_start >= FREEZE_THRESHOLD {
+            let now = self.get_time();
+            self.engine.iter_mut().for_each(|engine| engine.machine.set_clocks(now, crate::client::get_time_ms()));
+            let result = if now - wait_start >= FREEZE_THRESHOLD {
                 self.handle_wake_up()
             } else {
                 event.map_or(Ok(()), |event| self.handle_event(event))

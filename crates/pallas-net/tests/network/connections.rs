@@ -262,7 +262,14 @@ async fn small_messages_arrive_once_and_intact_although_datagrams_are_damaged() 
     .await;
     for index in 0..10 {
         let (plain, priority, role) = (vec![index; 2_000], Priority::Write, Default::default());
-        let message = OutgoingMessage { plain, is_compressible: false, is_repetitive: index % 2 == 0, priority, role };
+        let message = OutgoingMessage {
+            plain,
+            is_compressible: false,
+            is_repetitive: index % 2 == 0,
+            is_paced: false,
+            priority,
+            role,
+        };
         pair.device.endpoint.send_message(pair.id, message.clone());
         assert_eq!(pair.server.expect_message().await, message.plain);
     }

@@ -68,6 +68,7 @@ impl Simulation {
         if let Some((_, part)) = frame.parts.first_mut().filter(|_| self.rng.random_bool(0.05)) {
             *part = FramePart::Ended;
         }
+        let frame = follower.encode_frame(&self.oracle.log[..], &frame);
         let copy_count = 1 + usize::from(self.rng.random_bool(0.05));
         self.replies.extend(vec![ClientReply::Frame(frame); copy_count]);
     }

@@ -118,12 +118,14 @@ impl ServerMessage {
     }
 
     pub fn to_outgoing(&self) -> OutgoingMessage {
-        let is_compressible = matches!(self, Self::Fenced { body: ServerBody::Client(_), .. });
+        let is_paced = matches!(self, Self::Fenced { body: ServerBody::Client(ClientReply::Frame(_)), .. });
+        let is_compressible = !is_paced && matches!(self, Self::Fenced { body: ServerBody::Client(_), .. });
         let is_repetitive = is_compressible || self.get_proposed_value().is_some();
         OutgoingMessage {
             plain: encode_plain(self),
             is_compressible,
             is_repetitive,
+            is_paced,
             priority: self.priority(),
             role: self.into(),
         }
@@ -172,6 +174,7 @@ impl DeviceMessage {
             plain: encode_plain(self),
             is_compressible,
             is_repetitive: is_compressible,
+            is_paced: false,
             priority: self.priority(),
             role: self.into(),
         }
@@ -202,6 +205,8 @@ pub struct OutgoingMessage {
     pub is_compressible: bool,
     /// Whether the message resembles earlier ones of its connection, as a register value does too.
     pub is_repetitive: bool,
+    /// Whether the message is a frame of changes, which is compressed already and needs no congestion control.
+    pub is_paced: bool,
     pub priority: Priority,
     pub role: ExchangeRole,
 }

@@ -113,16 +113,18 @@ struct SubscriptionBody {
     selection: SelectionBody,
     complete: bool,
     position: Option<WritePosition>,
+    age_ms: Option<u64>,
     failure: Option<ApiError>,
 }
 
 impl From<SubscriptionStatus> for SubscriptionBody {
-    fn from(SubscriptionStatus { name, selection, position, error }: SubscriptionStatus) -> Self {
+    fn from(SubscriptionStatus { name, selection, position, age, error }: SubscriptionStatus) -> Self {
         Self {
             name,
             selection: selection.into(),
             complete: position.is_some(),
             position,
+            age_ms: age.map(|age| age.as_millis() as u64),
             failure: error.map(ApiError::from),
         }
     }

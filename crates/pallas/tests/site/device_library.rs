@@ -93,8 +93,13 @@ fn subscriptions_and_feeds_resume_across_a_rebuild() {
     wait_until("the subscription is current", || nurse.send_get("/v1/subscriptions/ward-3").1["position"] == position);
 
     spare.kill();
+    let get_age_ms = |device: &Node| device.send_get("/v1/subscriptions/ward-3").1["age_ms"].as_u64().unwrap();
+    statuses.find(|status| status["state"] == "offline").unwrap();
+    let age_ms = get_age_ms(&nurse);
+    wait_until("the age grows", || get_age_ms(&nurse) > age_ms + 100);
     nurse.kill();
     nurse.start();
+    assert!(get_age_ms(&nurse) > age_ms);
     nurse.enqueue_write("PUT", "patients/e", &json!({"name": "anahí", "ward": 3}));
     assert_eq!(list_members(&nurse, "/v1/indexes/ward/records?equal=3&type=number&limit=2", "id"), ["a", "c", "e"]);
     let name_query = "/v1/indexes/name/records?prefix=AN&limit=1";

@@ -14,15 +14,18 @@ use std::collections::{BTreeMap, HashSet};
 
 use pallas_codec::block::get_raw_size;
 use pallas_codec::entry::{LogEntry, ProducerId, WritePosition};
+use pallas_codec::stream_compression::StreamHistory;
 use pallas_wire::identity::Access;
 use pallas_wire::push::{
-    Follow, FollowSet, FollowTarget, FrameId, FramePart, FrameReceipt, PushFrame, PushedState, RecordChange,
+    EncodedFrame, Follow, FollowSet, FollowTarget, FrameId, FramePart, FrameReceipt, PushFrame, PushedState,
+    RecordChange,
 };
 use pallas_wire::query::{ChangeFilter, Page, Selection};
 
 pub use self::recent_changes::RecentChanges;
 use self::recent_changes::Window;
 use super::{QuerySource, ResolvedIndex, create_key, resolve_index};
+use crate::erasure::ErasureIndex;
 
 /// The version, the base's hash and the lengths of a change.
 const CHANGE_OVERHEAD_BYTES: usize = 16;
@@ -38,6 +41,9 @@ pub struct Follower {
     access: Access,
     /// Each by its index in the set, until it has ended.
     follows: BTreeMap<u16, FollowState>,
+    history: StreamHistory,
+    /// Those of the log when the history began.
+    erasures: ErasureIndex,
 }
 
 #[derive(Clone, Debug)]
@@ -62,7 +68,9 @@ impl Follower {
             sent_records: BTreeMap::new(),
         };
         let follows = (0..).zip(follows.into_iter().map(create_state)).collect();
-        Self { next_id: FrameId { set_number: number, index: 0 }, awaits_receipt: false, producers, access, follows }
+        let (next_id, history, erasures) =
+            (FrameId { set_number: number, index: 0 }, Default::default(), Default::default());
+        Self { next_id, history, erasures, awaits_receipt: false, producers, access, follows }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -122,7 +130,13 @@ impl Follower {
         }
         self.awaits_receipt = true;
         let included_writes = self.producers.iter().filter_map(|&producer| source.find_last_write(producer)).collect();
-        Some(PushFrame { id: self.next_id, position, included_writes, parts })
+        Some(PushFrame { position, included_writes, parts })
+    }
+
+    /// Compresses the `frame` that [`Self::create_frame`] has just returned for `source`.
+    pub fn encode_frame<S: QuerySource + ?Sized>(&mut self, source: &S, frame: &PushFrame) -> EncodedFrame {
+        let has_new_erasures = std::mem::replace(&mut self.erasures, source.get_erasures()) != self.erasures;
+        EncodedFrame::new(self.next_id, frame, &mut self.history, has_new_erasures)
     }
 
     /// Returns false if `receipt` is not that of the frame in flight.

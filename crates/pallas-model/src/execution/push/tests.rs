@@ -47,6 +47,15 @@ impl Site {
         self.save_changes(vec![Change::new(create_key(collection, id), Operation::Put, value.into())]);
     }
 
+    fn erase_record(&mut self, id: &str) {
+        let key = create_key("patients", id);
+        let marker =
+            ErasureMarker { key_digests: vec![compute_key_digest(&key)], ..ErasureMarker::new(ErasureReason::Record) };
+        let marker =
+            Change::new(create_key(ERASURE_COLLECTION, "m"), Operation::Put, serde_json::to_vec(&marker).unwrap());
+        self.save_changes(vec![Change::new(key, Operation::Delete, ""), marker]);
+    }
+
     fn create_follower(&self, targets: Vec<FollowTarget>, access: Access) -> Follower {
         let after = WritePosition(self.log.len() as u64);
         let follows = targets.into_iter().map(|target| Follow { target, after }).collect();
@@ -57,7 +66,7 @@ impl Site {
     fn deliver_frame(&mut self, follower: &mut Follower, max_bytes: usize, lost_ids: &[&str]) -> Option<PushFrame> {
         let frame = follower.create_frame(&self.log[..], &mut self.recent, max_bytes, false)?;
         let lost_bases = lost_ids.iter().map(|&id| (0, id.into())).collect();
-        assert!(follower.handle_receipt(&FrameReceipt { id: frame.id, lost_bases }));
+        assert!(follower.handle_receipt(&FrameReceipt { id: follower.next_id, lost_bases }));
         Some(frame)
     }
 }
@@ -150,12 +159,22 @@ fn no_frame_has_an_erased_value_that_an_earlier_frame_had() {
     site.put_record("patients", "p1", create_card("a", 1));
     let has_value = |frame: &PushFrame| postcard::to_stdvec(frame).unwrap().windows(5).any(|text| text == b"Amina");
     assert!(has_value(&site.deliver_frame(&mut early, 1000, &[]).unwrap()));
-    let key = create_key("patients", "p1");
-    let marker =
-        ErasureMarker { key_digests: vec![compute_key_digest(&key)], ..ErasureMarker::new(ErasureReason::Record) };
-    let marker = Change::new(create_key(ERASURE_COLLECTION, "m"), Operation::Put, serde_json::to_vec(&marker).unwrap());
-    site.save_changes(vec![Change::new(key, Operation::Delete, ""), marker]);
+    site.erase_record("p1");
     let frame = site.deliver_frame(&mut late, 1000, &[]).unwrap();
     assert!(!has_value(&frame), "{frame:?}");
     assert_eq!(list_changes(&frame), [&RecordChange { id: "p1".into(), state: PushedState::Deleted }; 2]);
+}
+
+#[test]
+fn an_erasure_ends_the_history_of_the_compression() {
+    let mut site = Site::default();
+    let mut follower = site.create_follower(vec![select_collection("patients")], Access::default());
+    let mut needs_history = |site: &mut Site, id| {
+        site.put_record("patients", id, create_card("a", 1));
+        let frame = site.deliver_frame(&mut follower, 1000, &[]).unwrap();
+        follower.encode_frame(&site.log[..], &frame).decode(&mut StreamHistory::default()) != Some(frame)
+    };
+    assert_eq!(["p1", "p2"].map(|id| needs_history(&mut site, id)), [false, true]);
+    site.erase_record("p1");
+    assert_eq!(["p3", "p4"].map(|id| needs_history(&mut site, id)), [false, true]);
 }

@@ -130,7 +130,7 @@ impl ExchangeQueue {
         let mut group = self.group.lock();
         if message.priority > Priority::Write
             || group.bytes.len() + MAX_LENGTH_PREFIX_BYTES + message.plain.len() > MAX_QUEUED_BYTES
-            || (!message.is_repetitive && message.plain.len() > MAX_INCOMPRESSIBLE_BYTES)
+            || (!message.is_repetitive && !message.is_paced && message.plain.len() > MAX_INCOMPRESSIBLE_BYTES)
         {
             return Err(message);
         }

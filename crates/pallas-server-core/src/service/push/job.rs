@@ -6,8 +6,7 @@ use pallas_model::execution::QuerySource;
 use pallas_model::execution::push::{Follower, RecentChanges};
 use pallas_wire::airtime::ByteCost;
 use pallas_wire::ids::ConnectionId;
-use pallas_wire::message::measure_client_bytes;
-use pallas_wire::push::PushFrame;
+use pallas_wire::push::EncodedFrame;
 
 use crate::link::MESSAGE_ACCESS_AIRTIME;
 
@@ -15,10 +14,12 @@ use crate::link::MESSAGE_ACCESS_AIRTIME;
 const MAX_JOB_AIRTIME: Duration = Duration::from_millis(4);
 /// The headers of a frame and of its receipt.
 const HEADER_BYTES: u64 = 200;
-/// A frame stays within the size of an exchange's messages, which are compressed against the connection's history.
+/// A compressed frame has about this size at most, so that it fits into one message of an exchange.
 const MAX_FRAME_BYTES: u64 = 18 << 10;
-/// The frame of a slow device takes about this long before compression.
-const MAX_FRAME_AIRTIME: Duration = Duration::from_millis(20);
+/// That of a slower device takes about this long.
+const MAX_FRAME_AIRTIME: Duration = Duration::from_millis(8);
+/// How much larger than its limit a frame may be before compression. The usual ratio is a little higher.
+const COMPRESSION_RATIO: usize = 3;
 
 /// It owns the states that it changes, so the server runs one at a time.
 #[derive(Clone, Debug)]
@@ -42,7 +43,7 @@ pub(super) struct FrameTask {
 pub(super) enum TaskOutcome {
     NotStarted,
     Unchanged,
-    Frame { frame: PushFrame, byte_count: u64 },
+    Frame { frame: EncodedFrame, byte_count: u64 },
 }
 
 impl FrameJob {
@@ -50,10 +51,11 @@ impl FrameJob {
     pub fn build_frames<S: QuerySource + ?Sized>(&mut self, source: &S) {
         let mut total_airtime = Duration::ZERO;
         for FrameTask { follower, cost, is_forced, outcome, .. } in &mut self.tasks {
-            let max_bytes = cost.get_byte_count(MAX_FRAME_AIRTIME).min(MAX_FRAME_BYTES) as usize;
+            let max_bytes = cost.get_byte_count(MAX_FRAME_AIRTIME).min(MAX_FRAME_BYTES) as usize * COMPRESSION_RATIO;
             *outcome = match follower.create_frame(source, &mut self.recent, max_bytes, *is_forced) {
                 Some(frame) => {
-                    let byte_count = HEADER_BYTES + measure_client_bytes(&frame) as u64;
+                    let frame = follower.encode_frame(source, &frame);
+                    let byte_count = HEADER_BYTES + frame.size_bytes() as u64;
                     total_airtime += MESSAGE_ACCESS_AIRTIME + cost.get_airtime(byte_count);
                     TaskOutcome::Frame { frame, byte_count }
                 }

@@ -25,9 +25,10 @@ use crate::{Effect, StoreEffect};
 /// A frame costs two channel accesses whatever it carries, so a device's frames are further apart on a larger site.
 const INTERVAL_PER_DEVICE: Duration = Duration::from_millis(10);
 const MIN_INTERVAL: Duration = Duration::from_millis(100);
-/// From this interval on, it grows only by the second value for each device.
+/// From this interval on, it grows only by the second value for each device, up to the third.
 const USUAL_INTERVAL: Duration = Duration::from_secs(1);
-const MIN_INTERVAL_PER_DEVICE: Duration = Duration::from_millis(3);
+const MIN_INTERVAL_PER_DEVICE: Duration = Duration::from_millis(5);
+const MAX_INTERVAL: Duration = Duration::from_secs(3);
 /// A device without changes gets an empty frame after [`INTERVAL_PER_DEVICE`] for each device, and at least this time.
 /// That advances its positions, and shows it their age.
 const MIN_HEARTBEAT_INTERVAL: Duration = Duration::from_secs(4);
@@ -224,7 +225,7 @@ impl Push {
         let device_count = self.subscribers.len() as u32;
         (INTERVAL_PER_DEVICE * device_count)
             .clamp(MIN_INTERVAL, USUAL_INTERVAL)
-            .max(MIN_INTERVAL_PER_DEVICE * device_count)
+            .max(MAX_INTERVAL.min(MIN_INTERVAL_PER_DEVICE * device_count))
     }
 
     fn get_heartbeat_interval(&self) -> Duration {

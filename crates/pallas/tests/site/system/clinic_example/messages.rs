@@ -72,18 +72,22 @@ fn the_lists_of_stalled_subscriptions_are_marked_as_out_of_date() {
     let tablet = Tablet::start(&mut site);
     tablet.wait_for_rows("#patients", &["Ana (saved)"]);
 
-    tablet.browser.evaluate_expression(
-        "(original => void (window.fetch = async (url, options) => {
+    for (members, warning) in [
+        ("age_ms: 400000", "This list was last updated 6 minutes ago."),
+        ("failure: {error: 'storage_full', message: 'no space'}", "This list may be out of date: no space"),
+    ] {
+        let script = "(original => void (window.fetch = async (url, options) => {
             const response = await original(url, options);
             if (!url.includes('/subscriptions/') || !response.ok) return response;
-            return Response.json({...await response.json(), failure: {error: 'storage_full', message: 'no space'}});
-        }))(window.fetch)",
-    );
+            return Response.json({...await response.json(), MEMBERS});
+        }))(window.fetch)";
+        tablet.browser.evaluate_expression(&script.replace("MEMBERS", members));
 
-    for note in ["#patients-note", "#stock-note"] {
-        wait_until(&format!("{note} has the warning"), || {
-            tablet.evaluate_on_element(note, "element.textContent") == "This list may be out of date: no space"
-        });
+        for note in ["#patients-note", "#stock-note"] {
+            wait_until(&format!("{note} has the warning"), || {
+                tablet.evaluate_on_element(note, "element.textContent") == warning
+            });
+        }
     }
     tablet.wait_for_rows("#patients", &["Ana (saved)"]);
 }
