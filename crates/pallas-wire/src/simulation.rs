@@ -150,6 +150,8 @@ pub enum RareState {
     FragmentRepaired,
     StripeNarrowed,
     PrefixSealed,
+    SealBuiltAhead,
+    SealBuiltAheadDropped,
     ContentPacked,
     UnusedContentDropped,
     UnsealedContentPulled,

@@ -151,9 +151,9 @@ impl Jobs {
         manifest: &Manifest,
         purpose: Purpose,
         positions: RangeInclusive<WritePosition>,
-    ) {
+    ) -> JobId {
         let max_block_bytes = context.compute_balances(manifest).compute_max_block_bytes();
-        self.start_build(context, purpose, Work::BuildSegment { positions, max_block_bytes });
+        self.start_build(context, purpose, Work::BuildSegment { positions, max_block_bytes })
     }
 
     /// Returns whether a job of `kind` is running, or its result is not yet committed.
@@ -257,6 +257,11 @@ impl Jobs {
     /// Takes a job whose stripes are placed. It stays unfinished until [`Self::finish_jobs`].
     pub fn take_placed_job(&mut self, id: JobId) -> Option<Job> {
         self.running.remove(&id)
+    }
+
+    /// Returns whether the job is placing its stripes, or awaits their commit.
+    pub fn is_built(&self, id: JobId) -> bool {
+        self.unfinished.contains_key(&id) && self.running.get(&id).is_none_or(|job| !job.built_hashes.is_empty())
     }
 
     pub fn is_running(&self, id: JobId) -> bool {

@@ -313,9 +313,8 @@ impl Maintenance {
                 self.rekeyer.on_surveyed(context, &self.jobs, &mut self.publisher, &self.manifest, result)
             }
             result if self.rewriter.owns_job(job) => self.rewriter.on_finished(context, result),
-            Ok(WorkOutput::Built { stripes, attachment_count, raw_bytes }) => {
-                let outcome = self.jobs.on_built(context, &self.manifest, job, stripes, attachment_count, raw_bytes);
-                self.handle_build_outcome(context, job, outcome);
+            Ok(output @ WorkOutput::Built { .. }) => {
+                self.sealer.defer_output(job, output).into_iter().for_each(|output| self.on_built(context, job, output))
             }
             Ok(WorkOutput::Digested(results)) if self.jobs.is_running(job) => {
                 for &hash in results.iter().filter_map(|result| result.as_ref().err()) {
@@ -330,7 +329,9 @@ impl Maintenance {
         }
     }
 
-    fn handle_build_outcome(&mut self, context: &mut Context, job: JobId, outcome: BuildOutcome) {
+    fn on_built(&mut self, context: &mut Context, job: JobId, output: WorkOutput) {
+        let WorkOutput::Built { stripes, attachment_count, raw_bytes } = output else { return };
+        let outcome = self.jobs.on_built(context, &self.manifest, job, stripes, attachment_count, raw_bytes);
         let is_manifest = self.jobs.get_kind(job) == Some(JobKind::Manifest);
         match outcome {
             BuildOutcome::Placing => {}
@@ -340,7 +341,7 @@ impl Maintenance {
                 self.publisher.queue_edits(None, repair::plan_narrowing(context, &self.manifest, redundancy, &stripes))
             }
             BuildOutcome::TooLarge(prefix) => {
-                sealing::shorten_seal(context, &mut self.jobs, &self.manifest, job, self.root.sealed, prefix)
+                self.sealer.shorten_seal(context, &mut self.jobs, &self.manifest, job, self.root.sealed, prefix)
             }
             BuildOutcome::NoSpace if !is_manifest => self.abandon_job(context, job, NO_SPACE_CAUSE),
             BuildOutcome::NoSpace if self.publisher.reduce_publication() => {
@@ -516,6 +517,9 @@ impl Maintenance {
             self.publisher.request_publication();
         }
         loop {
+            if let Some((job, output)) = self.sealer.poll_next_seal(context, &mut self.jobs, self.root.sealed) {
+                self.on_built(context, job, output);
+            }
             self.local_files.reconcile_files(context, &self.manifest, &self.jobs);
             if self.local_files.is_current() {
                 self.start_due_jobs(context);
@@ -531,7 +535,7 @@ impl Maintenance {
 
     fn start_due_jobs(&mut self, context: &mut Context) {
         self.rewriter.run_due_work(context, &mut self.jobs, &mut self.publisher, &self.manifest);
-        sealing::start_seal_if_due(
+        self.sealer.start_seal_if_due(
             context,
             &mut self.jobs,
             &self.manifest,

@@ -4,7 +4,8 @@ use super::site::*;
 use crate::archive::status::JobKind;
 use crate::archive::worker::run_work;
 use crate::archive::{
-    AdminError, AdminReply, AdminRequest, ArchiveEffect, ArchiveEvent, JobId, RequestId, Work, WorkOutput,
+    AdminError, AdminReply, AdminRequest, ArchiveConfig, ArchiveEffect, ArchiveEvent, JobId, RequestId, Work,
+    WorkOutput,
 };
 
 pub(super) fn import_stripes(site: &mut Site, stripe_count: usize) -> Result<AdminReply, AdminError> {
@@ -292,4 +293,42 @@ fn a_seal_in_a_drain_gets_only_its_required_holders_until_the_drain_ends() {
         site.run_for(3 * MINUTE);
         assert!(get_shape(&site).1 >= 4 * data_count);
     }
+}
+
+/// Returns a site whose first seal is placed and whose second is built, with commits held.
+fn start_site_with_two_seals(is_failing: fn(&Work) -> bool) -> Site {
+    let mut site = Site::start_with(ArchiveConfig { bundle_raw_bytes: 1, ..create_config() }, 12, 1 << 30);
+    (site.is_holding_commits, site.is_failing) = (true, is_failing);
+    for _ in 0..2 {
+        site.save_entries(5);
+        site.archive.request_seal(site.now, &mut site.presence, &mut site.link);
+        site.run_for(10 * SECOND);
+    }
+    site
+}
+
+#[test]
+fn the_next_seal_is_built_but_not_placed_before_the_current_one_is_committed() {
+    let mut site = start_site_with_two_seals(|_| false);
+    let jobs = site.get_status().jobs;
+    assert_eq!(Vec::from_iter(jobs.iter().map(|job| (job.kind, job.remaining_stripe_count))), [(JobKind::Seal, None)]);
+
+    site.is_failing = |work| matches!(work, Work::BuildSegment { .. });
+    site.is_holding_commits = false;
+    site.run_until(Site::is_sealed);
+
+    let ends = site.manifest().segments.iter().map(|segment| segment.positions.end().0);
+    assert_eq!(Vec::from_iter(ends), [5, 10]);
+    site.rebuild_from_devices();
+}
+
+#[test]
+fn a_seal_is_built_again_if_its_early_build_has_failed() {
+    let mut site = start_site_with_two_seals(
+        |work| matches!(work, Work::BuildSegment { positions, .. } if positions.start().0 > 1),
+    );
+    site.is_holding_commits = false;
+    site.is_failing = |_| false;
+    site.run_until(Site::is_sealed);
+    site.rebuild_from_devices();
 }

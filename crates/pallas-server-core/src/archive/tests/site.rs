@@ -78,6 +78,7 @@ pub struct Site {
     pub is_failing: fn(&Work) -> bool,
     format_level: FormatLevel,
     scratch: MemoryWorkspace<Bytes>,
+    proposal: Option<ArchiveRoot>,
     epoch: Epoch,
     /// By arrival time and sequence number, with the index of the device.
     deliveries: BTreeMap<(Instant, u64), (usize, Delivery)>,
@@ -133,6 +134,7 @@ impl Site {
             is_failing: |_| false,
             format_level: FormatLevel::CURRENT,
             scratch: create_workspace(MemoryFiles::default()),
+            proposal: None,
             epoch: Epoch::default(),
             deliveries: BTreeMap::new(),
             sequence: 0,
@@ -174,6 +176,7 @@ impl Site {
 
     /// Replaces the server with a new process that has `files` on its disk.
     pub fn start_server(&mut self, files: MemoryFiles) {
+        self.proposal = None;
         self.epoch.number += 1;
         self.presence = Presence::new(self.config.presence_slot);
         self.link = Link::default();
@@ -426,10 +429,10 @@ impl Site {
                 }
             }
         } else if let Some(root) = self.archive.take_proposal(self.now, &mut self.presence, &mut self.link) {
-            if !self.is_holding_commits {
-                self.root = root;
-                self.archive.on_committed(self.now, &mut self.presence, &mut self.link);
-            }
+            self.proposal = Some(root);
+        } else if let Some(root) = self.proposal.take_if(|_| !self.is_holding_commits) {
+            self.root = root;
+            self.archive.on_committed(self.now, &mut self.presence, &mut self.link);
         } else {
             return false;
         }
