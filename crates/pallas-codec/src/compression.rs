@@ -32,6 +32,10 @@ pub fn compress(data: &[u8]) -> Vec<u8> {
     COMPRESSOR.with_borrow_mut(|compressor| compressor.compress(data)).expect("the output buffer has zstd's bound")
 }
 
+pub fn compress_at_level(data: &[u8], level: i32) -> Vec<u8> {
+    zstd::bulk::compress(data, level).expect("the output buffer has zstd's bound")
+}
+
 /// Decompresses `compressed`, allocating at most `max_size` bytes.
 pub fn decompress(compressed: &[u8], max_size: usize) -> Result<Vec<u8>, DecompressionError> {
     DECOMPRESSOR

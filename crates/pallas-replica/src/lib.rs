@@ -7,6 +7,7 @@ mod site_log;
 mod transfer;
 
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -41,10 +42,11 @@ impl Follower {
             "several credentials are for a site named {:?}",
             duplicate.unwrap_or(&String::new())
         );
+        let caches = Arc::default();
         let open_site = |SiteSource { url, credential }| {
             let site = credential.site();
             let directory: PathBuf = cache_directory.join(site.id.to_string());
-            Ok((site.name.clone(), SiteLog::open(&url, &credential, &directory)?))
+            Ok((site.name.clone(), SiteLog::open(&url, &credential, &directory, Arc::clone(&caches))?))
         };
         let sites = sources.into_iter().map(open_site).collect::<Result<_>>()?;
         Ok(Self { pool: ConnectionPool::open(database)?, sites })

@@ -12,8 +12,8 @@ use pallas_codec::entry::WritePosition;
 use pallas_codec::hash::Hash;
 use pallas_codec::keyring::Keyring;
 use pallas_net::{Credential, files};
-use pallas_server::copy::offsite::{Bucket, BucketUrl, Catalog, OffsiteError, Pack};
-use pallas_server::store::{RecordStore, SegmentListing};
+use pallas_server::copy::offsite::{Bucket, BucketUrl, Catalog, OffsiteError, PackName};
+use pallas_server::store::{PageCaches, RecordStore, SegmentListing};
 use pallas_server_core::local_copy::LocalManifest;
 use pallas_server_core::{EncryptedBatch, LogBuilder};
 use pallas_wire::content::ContentChunk;
@@ -23,9 +23,9 @@ use pallas_wire::write::AdmittedWrite;
 use parking_lot::Mutex;
 use rayon::prelude::*;
 
-/// The store keeps its tail in memory, at about 1.5 kB an entry.
+/// The store keeps its tail in memory.
 const MAX_TAIL_ENTRY_COUNT: u64 = 20_000;
-const MAX_TAIL_BYTES: usize = 32 << 20;
+const MAX_TAIL_BYTES: usize = 8 << 20;
 const MAX_STEP_PACK_COUNT: usize = 32;
 
 /// A state of the bucket whose stripes the store has ingested.
@@ -52,12 +52,12 @@ pub struct SiteLog {
 }
 
 impl SiteLog {
-    pub fn open(url: &BucketUrl, credential: &Credential, directory: &Path) -> Result<Self> {
+    pub fn open(url: &BucketUrl, credential: &Credential, directory: &Path, caches: Arc<PageCaches>) -> Result<Self> {
         let (bucket, keyring) = (Bucket::open(url)?, credential.create_keyring()?);
         files::create_private_directory(directory)?;
         let lock = File::open(directory)?;
         lock.try_lock().ok().with_context(|| format!("another follower is using {}", directory.display()))?;
-        let store = Arc::new(RecordStore::open(directory, &keyring)?);
+        let store = Arc::new(RecordStore::open_with_caches(directory, &keyring, caches)?);
         store.allow_pending_attachments();
         let source = bucket.clone();
         store.set_stripe_source(move |hash| source.read_stripe(hash).ok()?);
@@ -102,7 +102,13 @@ impl SiteLog {
 
     /// Adds some of what the bucket has to the store, and returns whether it has more.
     pub fn advance(&mut self) -> Result<bool> {
-        self.catalog.refresh()?;
+        // Only a whole listing shows the packs that a state has replaced, and a late one that closes a gap.
+        let has_gap = self.get_branch().is_some_and(|branch| {
+            self.catalog.follow_log(branch, self.log.end().into()).1 < self.catalog.find_saved_offset(branch)
+        });
+        if self.catalog.refresh()? || has_gap {
+            self.catalog.reload()?;
+        }
         let result = self.update_base().and_then(|()| self.apply_packs());
         // The server deletes objects once it has added a newer state.
         if result.is_err() && self.catalog.reload()? {
@@ -151,11 +157,8 @@ impl SiteLog {
             self.store.discard_tail()?;
             self.log = LogBuilder::new(sealed);
         }
-        // Erased values leave this disk with their stripes.
-        let retained = HashSet::from_iter(base.segments.iter().flat_map(|segment| segment.stripes.iter().copied()));
-        self.store.retain_stripes(&retained)?;
         self.base = Some(base);
-        Ok(())
+        self.remove_unused_stripes()
     }
 
     /// Returns whether more packs follow.
@@ -169,40 +172,57 @@ impl SiteLog {
             self.keyring.open_orders(&pack.rekey_orders);
             self.require_keys()?;
             // A failure may leave the store behind the log, so both start again from the state.
-            self.apply_pack(pack).inspect_err(|_| self.base = None)?;
+            self.apply_pack(name, pack.split_batches(&self.keyring)?).inspect_err(|_| self.base = None)?;
         }
         Ok(names.len() > step_names.len())
     }
 
-    fn apply_pack(&mut self, pack: Pack) -> Result<()> {
+    fn apply_pack(&mut self, name: &PackName, ciphertexts: Vec<Bytes>) -> Result<()> {
         let (mut writes, start) = (Vec::new(), self.log.end());
-        for ciphertext in pack.ciphertexts.into_iter().skip((start.batch.0 - pack.name.start.batch.0) as usize) {
+        for ciphertext in ciphertexts.into_iter().skip((start.batch.0 - name.start.batch.0) as usize) {
             let encrypted = EncryptedBatch::decrypt(&self.keyring, ciphertext)?;
             ensure!(
                 encrypted.batch.previous_hash == self.log.end().batch_hash,
                 "pack {} does not continue the log",
-                pack.name
+                name
             );
             writes.extend(self.log.append_batch(encrypted).writes);
         }
-        ensure!(self.log.end().write == pack.name.end.write, "pack {} ends at another position", pack.name);
+        ensure!(self.log.end().write == name.end.write, "pack {} ends at another position", name);
         writes.iter_mut().for_each(replace_content);
         self.store.apply(WritePosition(start.write.0 + 1), &writes)?;
         self.tail_bytes += writes.iter().map(|admitted| admitted.write.size_bytes()).sum::<usize>();
         self.seal_long_tail()
     }
 
+    /// Bounds the memory. A new segment absorbs the smaller ones that were sealed here, so their number stays logarithmic.
     fn seal_long_tail(&mut self) -> Result<()> {
-        let (sealed, last_position) = (self.store.get_sealed_position(), self.store.get_position());
+        let (mut sealed, last_position) = (self.store.get_sealed_position(), self.store.get_position());
         let is_long = last_position.0 - sealed.0 > MAX_TAIL_ENTRY_COUNT || self.tail_bytes > MAX_TAIL_BYTES;
-        if let Some(base) = self.base.as_mut().filter(|_| is_long && last_position > sealed) {
-            self.tail_bytes = 0;
-            let built = self.store.build_segment(WritePosition(sealed.0 + 1)..=last_position, &|_, _| Ok(()))?;
-            let stripes = built.stripes.iter().map(|stripe| stripe.hash).collect();
-            base.segments.push(SegmentListing { last_position, stripes, has_gaps: false });
-            self.store.install_segments(&base.segments)?;
+        let Some(base) = self.base.as_mut().filter(|_| is_long && last_position > sealed) else { return Ok(()) };
+        while sealed > base.value.archive.sealed.write {
+            let start = base.segments.iter().nth_back(1).map(|segment| segment.last_position).unwrap_or_default();
+            if sealed.0 - start.0 > last_position.0 - sealed.0 {
+                break;
+            }
+            base.segments.pop();
+            sealed = start;
         }
-        Ok(())
+        let built = self.store.build_segment(WritePosition(sealed.0 + 1)..=last_position, &|_, _| Ok(()))?;
+        let stripes = built.stripes.iter().map(|stripe| stripe.hash).collect();
+        base.segments.push(SegmentListing { last_position, stripes, has_gaps: false });
+        self.store.install_segments(&base.segments)?;
+        // This drops the cached states of records.
+        self.store.discard_tail()?;
+        self.tail_bytes = 0;
+        self.remove_unused_stripes()
+    }
+
+    /// Erased values leave this disk with their stripes.
+    fn remove_unused_stripes(&self) -> Result<()> {
+        let Some(base) = self.base.as_ref().filter(|_| self.ingestion.is_none()) else { return Ok(()) };
+        let retained = HashSet::from_iter(base.segments.iter().flat_map(|segment| segment.stripes.iter().copied()));
+        Ok(self.store.retain_stripes(&retained)?)
     }
 }
 

@@ -35,7 +35,7 @@ pub use self::saved_log::{SavedLog, run_store_effect};
 pub use self::server::{AdministrationError, Server};
 pub use self::service::{FrameJob, SnapshotJob, SnapshotResult};
 pub use self::tail::EncryptedBatch;
-pub use self::tail::{LocalTail, LogBuilder};
+pub use self::tail::{LocalTail, LogBuilder, join_batches, split_batches};
 pub use pallas_wire::status::{
     BranchStatus, ForcedRecoveryStatus, MemberStatus, NeededDevices, ReleaseStatus, ServerFault, ServerState,
     ServerStatus,

@@ -43,6 +43,8 @@ impl PostgresDatabase {
         }
         let mut client = config.connect(create_tls_connector()?)?;
         client.batch_execute(SETTINGS)?;
+        // LZ4 compresses large values several times faster than the default. A server may be built without it.
+        let _ = client.batch_execute("SET default_toast_compression = lz4");
         if creates_tables {
             let schema = SCHEMA.replace("{key}", "TEXT COLLATE \"C\"").replace("{json}", "JSONB");
             let schema = schema.replace("{create view}", "CREATE OR REPLACE VIEW");

@@ -19,7 +19,7 @@ const FORMAT: Format = Format::new("a batch", 2);
 const OUTCOME_FORMAT: Format = Format::new("a batch", 3);
 /// A server that wrote version 1 never had more unsaved batches.
 const V1_MAX_UNSAVED_BATCHES: u64 = 64;
-const ENCRYPTION_DOMAIN: &str = "pallas batch";
+pub(super) const ENCRYPTION_DOMAIN: &str = "pallas batch";
 
 /// A piece of one large write, or of one bundle.
 ///

@@ -12,7 +12,7 @@ use pallas_server_core::Event;
 use super::{CompletionSender, DIRECTORY_FORMAT_VERSION, ServerOptions};
 use crate::archive::ArchiveExecutor;
 use crate::copy::CopyWriter;
-use crate::copy::offsite::{BackupLocation, Bucket, prepare_seed_directory, start_seed_download};
+use crate::copy::offsite::{BackupLocation, prepare_seed_directory, start_seed_download};
 use crate::http::serve_start_error;
 use crate::store::RecordStore;
 
@@ -65,7 +65,7 @@ impl ServerStorage {
             move |event| archive_sender.send(Event::Archive(event)),
         )?;
         if let Some(BackupLocation::Bucket(url)) = &options.seed {
-            start_seed_download(Bucket::open(url)?, options.credential.site().clone(), &copy)?;
+            start_seed_download(url.clone(), options.credential.clone(), &copy)?;
         }
         Ok(Self { directory, store, copy, archive })
     }

@@ -70,6 +70,7 @@ use files::FileSet;
 pub(crate) use files::read_free_bytes;
 pub use history_scan::HistoryScan;
 use maintenance::Maintenance;
+pub use page_file::PageCaches;
 pub use pallas_server_core::archive::SegmentListing;
 use segment::Segment;
 use shared::SharedState;
@@ -103,7 +104,14 @@ pub struct RecordStore {
 impl RecordStore {
     /// Opens an empty store. The files in `directory` count once [`Self::install_segments`] lists them (rule S7).
     pub fn open(directory: impl AsRef<Path>, keyring: &Keyring) -> Result<Self> {
-        let shared = Arc::new(SharedState::new(FileSet::open(directory.as_ref(), keyring)?));
+        Self::open_with_caches(directory, keyring, Arc::default())
+    }
+
+    /// As [`Self::open`]. The stores of several sites can share `caches`, because the names of their files differ.
+    pub fn open_with_caches(directory: impl AsRef<Path>, keyring: &Keyring, caches: Arc<PageCaches>) -> Result<Self> {
+        let mut files = FileSet::open(directory.as_ref(), keyring)?;
+        files.caches = caches;
+        let shared = Arc::new(SharedState::new(files));
         Ok(Self {
             maintenance: Maintenance::start(shared.clone())?,
             shared,

@@ -42,7 +42,7 @@ pub(super) enum Caching {
     Rows,
 }
 
-pub(super) struct PageCaches {
+pub struct PageCaches {
     metadata: PageCache,
     rows: PageCache,
 }

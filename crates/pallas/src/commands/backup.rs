@@ -33,7 +33,7 @@ pub struct BackupCommand {
     /// Directory of the backup, or s3://BUCKET/PREFIX or file:///PATH. Only what it lacks is written
     #[arg(long, short, value_name = "DIR", value_parser = create_location_parser())]
     output: BackupLocation,
-    /// Any server credential of the site. It signs the objects of a URL if no server is running on --data-dir
+    /// Any server credential of the site. Needed between a URL and anything but a running server
     #[arg(long, value_name = "FILE", requires = "data_dir")]
     credential: Option<PathBuf>,
     /// Check every file of the backup, and fail if one is damaged. With --data-dir, check before and after the update
@@ -69,9 +69,11 @@ impl BackupCommand {
         let data_directory = match source {
             BackupLocation::Directory(directory) => directory,
             BackupLocation::Bucket(url) => {
+                let path = self.credential.as_deref().context("a URL in --data-dir needs --credential FILE")?;
+                let credential = Credential::load_with_data_key(path)?;
                 download = TempDir::with_prefix("pallas-download-")?;
                 let is_stored = |hash| self.output.get_directory().is_some_and(|path| has_intact_stripe(path, hash));
-                download_backup(&Bucket::open(url)?, None, download.path(), is_stored)?;
+                download_backup(&Bucket::open(url)?, &credential, download.path(), is_stored)?;
                 download.path()
             }
         };

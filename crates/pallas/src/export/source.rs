@@ -36,7 +36,7 @@ impl Source {
             BackupLocation::Directory(directory) => directory,
             BackupLocation::Bucket(url) => {
                 let directory = _download.insert(TempDir::with_prefix("pallas-download-")?).path();
-                download_backup(&Bucket::open(url)?, Some(credential.site()), directory, |_| false)?;
+                download_backup(&Bucket::open(url)?, &credential, directory, |_| false)?;
                 directory
             }
         };

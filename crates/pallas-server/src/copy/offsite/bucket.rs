@@ -12,7 +12,7 @@ use object_store::client::HttpError;
 use object_store::local::LocalFileSystem;
 use object_store::path::Path as ObjectPath;
 use object_store::prefix::PrefixStore;
-use object_store::{ObjectStore, ObjectStoreExt, RetryConfig};
+use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, RetryConfig};
 use pallas_codec::hash::Hash;
 use pallas_wire::stripe::verify_stripe;
 use tokio::runtime::{Builder, Runtime};
@@ -27,6 +27,8 @@ const REQUEST_BYTES: u64 = 2_000;
 /// One object in a listing, or in the request and response of a deletion.
 const ENTRY_BYTES: u64 = 500;
 const CONCURRENT_REQUEST_COUNT: usize = 16;
+/// The request takes 6 s at 256 kbit/s.
+const MAX_DELETION_COUNT: usize = 1_000;
 const RETRY_COUNT: usize = 4;
 
 /// It is not the server's, whose threads carry the writes.
@@ -86,9 +88,14 @@ impl Bucket {
             Some(offset) => self.store.list_with_offset(Some(&prefix_path), &format!("{prefix}/{offset}").into()),
             None => self.store.list(Some(&prefix_path)),
         };
-        let objects: Vec<_> =
-            RUNTIME.block_on(listing.try_collect()).map_err(|error| self.wrap_error("list", error))?;
-        self.record_bytes(REQUEST_BYTES + ENTRY_BYTES * objects.len() as u64);
+        let count_entry = |result: object_store::Result<_>| {
+            result
+                .map_err(|error| self.wrap_error("list", error))
+                .and_then(|entry| self.reserve_bytes(ENTRY_BYTES).map(|()| entry))
+        };
+        let objects: Vec<ObjectMeta> = RUNTIME.block_on(listing.map(count_entry).try_collect())?;
+        // The probes of an outage are free.
+        self.record_bytes(REQUEST_BYTES);
         let strip_prefix = |path: &ObjectPath| Some(path.as_ref().strip_prefix(prefix)?.strip_prefix('/')?.to_owned());
         Ok(objects.iter().filter_map(|object| Some((strip_prefix(&object.location)?, object.size))).collect())
     }
@@ -147,15 +154,15 @@ impl Bucket {
     }
 
     pub(super) fn delete_objects(&self, names: Vec<String>) -> Result<()> {
-        if names.is_empty() {
-            return Ok(());
+        for names in names.chunks(MAX_DELETION_COUNT) {
+            self.reserve_bytes(REQUEST_BYTES + ENTRY_BYTES * names.len() as u64)?;
+            let results = self.store.delete_stream(stream::iter(names.to_vec()).map(|name| Ok(name.into())).boxed());
+            RUNTIME.block_on(results.collect::<Vec<_>>()).into_iter().try_for_each(|result| match result {
+                Ok(_) | Err(object_store::Error::NotFound { .. }) => Ok(()),
+                Err(error) => Err(self.wrap_error("delete from", error)),
+            })?;
         }
-        self.record_bytes(REQUEST_BYTES + ENTRY_BYTES * names.len() as u64);
-        let results = self.store.delete_stream(stream::iter(names).map(|name| Ok(name.into())).boxed());
-        RUNTIME.block_on(results.collect::<Vec<_>>()).into_iter().try_for_each(|result| match result {
-            Ok(_) | Err(object_store::Error::NotFound { .. }) => Ok(()),
-            Err(error) => Err(self.wrap_error("delete from", error)),
-        })
+        Ok(())
     }
 
     pub(super) fn report_damage(&self, name: String) -> OffsiteError {

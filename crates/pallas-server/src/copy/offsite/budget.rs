@@ -12,7 +12,7 @@ use super::{OffsiteError, Result};
 const DAY_SECONDS: u64 = 24 * 60 * 60;
 /// TLS, TCP and IP add about 4% to a transfer, and the acknowledgements 2%.
 const OVERHEAD_PERCENT: u64 = 7;
-/// The size of a listing or a deletion is known only afterwards, so uploads leave this share of the budget to them.
+/// The size of a response is known only afterwards, so requests leave this share of the budget to the last ones.
 const RESERVE_PERCENT: u64 = 5;
 
 pub(super) struct DailyBudget {
@@ -60,6 +60,7 @@ impl DailyBudget {
         }
         *usage = (day, used_bytes);
         // An overwrite of constant size needs no space, and is never seen in part.
+        let _ = self.path.parent().map(pallas_net::files::create_directory_if_absent);
         let file = std::fs::File::options().write(true).create(true).truncate(false).open(&self.path);
         if let Err(error) = file.and_then(|file| file.write_all_at(format!("{day:010} {used_bytes:020}").as_bytes(), 0))
         {

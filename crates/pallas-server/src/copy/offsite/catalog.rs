@@ -8,7 +8,7 @@ use pallas_wire::identity::Site;
 use pallas_wire::ids::{BranchId, Epoch};
 
 use super::objects::{
-    Envelope, LOG_PREFIX, LogOffset, Pack, PackName, State, StateName, VALUE_PREFIX, follow_packs, get_prefix,
+    Envelope, LOG_PREFIX, LogOffset, PackBody, PackName, State, StateName, VALUE_PREFIX, follow_packs, get_prefix,
 };
 use super::{Bucket, OffsiteError, Result};
 use crate::copy::value_directory::parse_path;
@@ -45,8 +45,12 @@ impl Catalog {
 
     /// As [`Self::refresh`], but it also notices deleted packs, and late ones of earlier epochs.
     pub fn reload(&mut self) -> Result<bool> {
-        self.stored_packs.clear();
+        self.forget_packs();
         self.refresh()
+    }
+
+    pub(super) fn forget_packs(&mut self) {
+        self.stored_packs.clear();
     }
 
     /// Returns false if a state was deleted between the listing and its download.
@@ -153,13 +157,13 @@ impl Catalog {
     }
 
     /// Returns each pack of `names`, or `None` if it is missing or damaged.
-    pub fn read_packs(&mut self, names: &[PackName]) -> Result<Vec<Option<Pack>>> {
+    pub fn read_packs(&mut self, names: &[PackName]) -> Result<Vec<Option<PackBody>>> {
         let objects = self.bucket.read_objects(names.iter().map(PackName::format_object_name))?;
         let decode_pack = |(&name, contents): (&PackName, Option<Bytes>)| {
             let opened =
                 contents.map(|contents| self.open_envelope(&name.format_object_name(), &contents)).transpose()?;
             let opened = opened.flatten().filter(|(_, signer)| get_prefix(signer.0) == name.signer_prefix);
-            Ok(opened.map(|(body, _)| Pack::decode(name, &body)).transpose()?)
+            Ok(opened.map(|(body, _)| PackBody::decode(&body)).transpose()?)
         };
         names.iter().zip(objects).map(decode_pack).collect()
     }

@@ -7,13 +7,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use pallas_codec::hash::Hash;
+use pallas_codec::keyring::Keyring;
+use pallas_net::Credential;
 use pallas_net::files::{self, FileError};
-use pallas_wire::identity::Site;
 use pallas_wire::ids::BatchPosition;
 
-use super::objects::{Pack, State, format_stripe_name};
+use super::objects::{State, format_stripe_name};
 use super::schedule::remove_directory;
-use super::{BackupLocation, Bucket, Catalog, Result};
+use super::{BackupLocation, Bucket, BucketUrl, Catalog, Result};
 use crate::archive::StripeFiles;
 use crate::copy::backup::{BackupSummary, summarize_verified_state};
 use crate::copy::backup_label::BackupLabel;
@@ -32,7 +33,7 @@ const SEED_RETRY_DELAY: Duration = Duration::from_secs(15);
 /// and never those for which `is_unneeded` holds. What the bucket has lost is missing there too.
 pub fn download_backup(
     bucket: &Bucket,
-    site: Option<&Site>,
+    credential: &Credential,
     directory: &Path,
     is_unneeded: impl Fn(Hash) -> bool,
 ) -> Result<()> {
@@ -40,8 +41,10 @@ pub fn download_backup(
     let wrap_error = || FileError::wrap("write stripes to", directory);
     let files = StripeFiles::open(directory).map_err(wrap_error())?;
     let mut file_count = list_stripes(directory)?.len();
+    let mut catalog = Catalog::new(bucket.clone(), Some(credential.site().clone()));
+    let keyring = credential.create_keyring()?;
     let is_present = |hash| is_unneeded(hash) || files.read_verified_stripe(hash).is_some();
-    let (snapshot, _) = read_bucket(&mut Catalog::new(bucket.clone(), site.cloned()), is_present, |hash, stripe| {
+    let (snapshot, _) = read_bucket(&mut catalog, Some(&keyring), is_present, |hash, stripe| {
         file_count += 1;
         Ok(files.write_backup_stripe(hash, &stripe, file_count).map_err(wrap_error())?)
     })?;
@@ -59,7 +62,7 @@ pub fn download_backup(
 /// Checks the signature of every state and pack, the hash of every stripe, and that the log has no gap.
 pub fn verify_bucket(bucket: &Bucket) -> Result<BackupSummary> {
     let mut catalog = Catalog::new(bucket.clone(), None);
-    let (snapshot, intact) = read_bucket(&mut catalog, |_| false, |_, _| Ok(()))?;
+    let (snapshot, intact) = read_bucket(&mut catalog, None, |_| false, |_, _| Ok(()))?;
     let mut unreadable_packs = Vec::new();
     for names in Vec::from_iter(catalog.iter_packs().copied()).chunks(PACKS_PER_READ) {
         unreadable_packs.extend(
@@ -85,13 +88,14 @@ pub fn verify_bucket(bucket: &Bucket) -> Result<BackupSummary> {
 /// which `is_present` is false.
 fn read_bucket(
     catalog: &mut Catalog,
+    keyring: Option<&Keyring>,
     is_present: impl Fn(Hash) -> bool,
     mut visit_stripe: impl FnMut(Hash, Bytes) -> Result<()>,
 ) -> Result<(CopySnapshot, BTreeSet<Hash>)> {
     let mut intact = BTreeSet::new();
     catalog.refresh()?;
     loop {
-        let (snapshot, has_all_packs) = read_values(catalog)?;
+        let (snapshot, has_all_packs) = read_values(catalog, keyring)?;
         let retained = snapshot.list_retained_stripes();
         intact.extend((&retained - &intact).into_iter().filter(|&hash| is_present(hash)));
         catalog.bucket.visit_stripes(&Vec::from_iter(&retained - &intact), |stripes| {
@@ -108,8 +112,8 @@ fn read_bucket(
     }
 }
 
-/// Also returns whether every listed pack was readable.
-fn read_values(catalog: &mut Catalog) -> Result<(CopySnapshot, bool)> {
+/// Without `keyring`, the values only count their batches. Also returns whether every listed pack was readable.
+fn read_values(catalog: &mut Catalog, keyring: Option<&Keyring>) -> Result<(CopySnapshot, bool)> {
     // A state without its attachments counts only if no whole one leads to its writes.
     let is_redundant = |state: &State| {
         let (branch, end) = (state.get_epoch().branch(), catalog.find_log_end(state));
@@ -126,18 +130,20 @@ fn read_values(catalog: &mut Catalog) -> Result<(CopySnapshot, bool)> {
         let mut file: ValueFile = state.file.clone();
         end = state.sealed;
         file.rekey_orders.merge(&newest_orders);
-        for pack in catalog.read_packs(&names)? {
-            let Some(Pack { name, ciphertexts, content, rekey_orders }) = pack else {
+        keyring.inspect(|keyring| keyring.open_orders(&file.rekey_orders));
+        for (name, pack) in names.iter().zip(catalog.read_packs(&names)?) {
+            let Some(pack) = pack else {
                 has_all_packs = false;
                 break;
             };
+            let ciphertexts = keyring.map(|keyring| pack.split_batches(keyring)).transpose()?.unwrap_or_default();
             let batches = ciphertexts.into_iter().zip(name.start.batch.0 + 1..);
             let batches =
                 batches.map(|(ciphertext, position)| StoredBatch { position: BatchPosition(position), ciphertext });
             file.batches.extend(batches.filter(|batch| batch.position > state.sealed.batch));
-            let content = content.into_iter().filter(|&(_, position)| position > state.sealed.batch);
+            let content = pack.content.into_iter().filter(|&(_, position)| position > state.sealed.batch);
             file.summary.stripes.required.extend(content.map(|(hash, _)| hash));
-            file.rekey_orders.merge(&rekey_orders);
+            file.rekey_orders.merge(&pack.rekey_orders);
             end = name.end;
         }
         if end.batch >= file.summary.last_batch {
@@ -170,17 +176,19 @@ pub(crate) fn prepare_seed_directory(
     Ok(seed.and_then(BackupLocation::get_directory).map(Path::to_owned))
 }
 
-/// Downloads `bucket` in the background, because a rebuild from the devices never waits for the uplink.
-pub(crate) fn start_seed_download(bucket: Bucket, site: Site, copy: &CopyWriter) -> io::Result<()> {
+/// Downloads `url` in the background, because a rebuild from the devices never waits for the uplink.
+pub(crate) fn start_seed_download(url: BucketUrl, credential: Credential, copy: &CopyWriter) -> io::Result<()> {
     let (directory, obstacle) = (copy.data_directory.join(SEED_DIRECTORY_NAME), copy.seed_obstacle.clone());
-    *obstacle.lock() = Some(format!("{} is still being downloaded", bucket.url));
+    *obstacle.lock() = Some(format!("{url} is still being downloaded"));
     let repeat_download = move || {
-        while let Err(error) = download_backup(&bucket, Some(&site), &directory, |_| false) {
+        while let Err(error) =
+            Bucket::open(&url).and_then(|bucket| download_backup(&bucket, &credential, &directory, |_| false))
+        {
             tracing::warn!(%error, "cannot download the seed; retrying");
             *obstacle.lock() = Some(format!("its download is being repeated after this failure: {error}"));
             std::thread::sleep(SEED_RETRY_DELAY);
         }
-        tracing::info!(url = %bucket.url, "the seed is downloaded");
+        tracing::info!(%url, "the seed is downloaded");
         *obstacle.lock() = None;
     };
     std::thread::Builder::new().name("seed-download".into()).spawn(repeat_download).map(drop)

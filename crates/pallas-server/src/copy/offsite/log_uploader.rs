@@ -29,8 +29,12 @@ impl LogUploader {
         };
         let report_interval = uplink.pack_interval * PACK_INTERVALS_PER_REPORT;
         let is_report_due = is_report_due || self.uploaded_at.is_none_or(|time| time.elapsed() >= report_interval);
-        let pack = uplink.spool.lock().read_next_pack(cursor.epoch.branch(), cursor.offset);
-        let report = (is_report_due && cursor.offset == saved.end && saved.unix_time > 0)
+        // Packs that continue no state of the bucket would only delay that state. A report shows that it is missing.
+        let pack = cursor
+            .is_connected
+            .then(|| uplink.spool.lock().read_next_pack(cursor.epoch.branch(), cursor.offset))
+            .flatten();
+        let report = (is_report_due && (cursor.offset == saved.end || !cursor.is_connected) && saved.unix_time > 0)
             .then(|| Pack::create_report(saved.genesis, saved.epoch, saved.end, saved.unix_time));
         let Some(mut pack) = pack.or(report) else {
             record_position(uplink, saved.end, saved.unix_time);
@@ -42,20 +46,19 @@ impl LogUploader {
         }
         identify_destination(&uplink.bucket, &uplink.data_directory, Trigger::Schedule)?;
         pack.name.epoch = cursor.epoch;
-        pack.rekey_orders = Some(uplink.keyring.get_orders())
-            .filter(|orders| *orders != uplink.progress.lock().stored_orders)
-            .unwrap_or_default();
+        let stored_orders = uplink.progress.lock().stored_orders.clone();
         let (PackName { end, unix_time, .. }, is_empty) = (pack.name, pack.name.is_empty());
-        uplink.bucket.write_object(pack.sign(&uplink.credential))?;
+        uplink.bucket.write_object(pack.sign(&uplink.credential, &uplink.keyring, &stored_orders))?;
         (self.uploaded_at, self.has_failed) = (Some(Instant::now()), false);
         {
             let progress = &mut *uplink.progress.lock();
             progress.is_report_due &= !(is_report_due && is_empty);
-            if let Some(current) = progress.cursor.as_mut().filter(|current| current.epoch == cursor.epoch) {
+            if let Some(current) = progress.cursor.as_mut().filter(|current| current.epoch == cursor.epoch && !is_empty)
+            {
                 current.offset = current.offset.max(end);
             }
         }
-        uplink.spool.lock().remove_packs(|name| name.end <= end);
+        uplink.spool.lock().remove_packs(|name| name.end <= end && !is_empty);
         record_position(uplink, end, unix_time);
         Ok(true)
     }

@@ -30,7 +30,7 @@ pub use self::download::{download_backup, verify_bucket};
 pub(crate) use self::download::{prepare_seed_directory, start_seed_download};
 pub(super) use self::location::has_signed_values;
 pub use self::location::{BackupLocation, BucketUrl};
-pub use self::objects::{LogOffset, Pack, PackName, State};
+pub use self::objects::{LogOffset, PackBody, PackName, State};
 pub(crate) use self::packer::LogEvent;
 pub use self::schedule::OffsiteOptions;
 pub(crate) use self::schedule::OffsiteSchedule;
@@ -60,10 +60,14 @@ pub enum OffsiteError {
          another URL"
     )]
     LaterEpoch { url: BucketUrl, epoch: u64 },
+    #[error("{0} has lost its newest state; the next update replaces it")]
+    LostState(BucketUrl),
     #[error("object {name} of {url} is missing or damaged; delete it, and the next update replaces it")]
     DamagedObject { url: BucketUrl, name: String },
     #[error(transparent)]
     Decode(#[from] DecodeError),
+    #[error(transparent)]
+    Credential(#[from] pallas_net::CredentialError),
     #[error(transparent)]
     Copy(#[from] CopyError),
 }

@@ -14,6 +14,7 @@ use pallas_codec::signing::{PublicKey, Signature};
 use pallas_codec::versioned::{DecodeError, Format};
 use pallas_net::Credential;
 use pallas_server_core::local_copy::LocalValue;
+use pallas_server_core::{join_batches, split_batches};
 use pallas_wire::identity::{Certificate, RevocationList, Role, Site};
 use pallas_wire::ids::{BatchPosition, BranchId, Epoch, LogPoint};
 use serde::{Deserialize, Serialize};
@@ -128,13 +129,11 @@ pub(super) fn follow_packs<'a>(
 
 /// Consecutive saved batches. An empty pack reports the time, or claims the bucket for its epoch.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Pack {
+pub(super) struct Pack {
     pub name: PackName,
     pub ciphertexts: Vec<Bytes>,
     /// The stripes with the attachments of the batches (rule A2), each with its batch. They follow the pack.
     pub(super) content: BTreeMap<Hash, BatchPosition>,
-    /// Empty if a state of the bucket has them.
-    pub rekey_orders: RekeyOrders,
 }
 
 impl Pack {
@@ -151,19 +150,46 @@ impl Pack {
         Self::new(PackName { start: end, end, unix_time, ..Self::create_claim(genesis, epoch).name })
     }
 
-    pub(super) fn encode(&self) -> Vec<u8> {
-        PACK_FORMAT.encode(&(&self.ciphertexts, &self.content, &self.rekey_orders))
-    }
-
-    pub(super) fn decode(name: PackName, encoded: &[u8]) -> Result<Self, DecodeError> {
-        let (ciphertexts, content, rekey_orders) = PACK_FORMAT.decode(encoded)?;
-        Ok(Self { name, ciphertexts, content, rekey_orders })
+    /// The body has the rekey orders of `keyring` unless they equal `stored_orders`, which the bucket has.
+    pub(super) fn encode(&self, keyring: &Keyring, stored_orders: &RekeyOrders) -> Vec<u8> {
+        if self.ciphertexts.is_empty() {
+            return PACK_FORMAT.encode(&PackBody::default());
+        }
+        // In this order, the orders cover the key of the batches.
+        let batches = join_batches(keyring, &self.ciphertexts);
+        let rekey_orders = Some(keyring.get_orders()).filter(|orders| orders != stored_orders).unwrap_or_default();
+        PACK_FORMAT.encode(&PackBody { batches, content: self.content.clone(), rekey_orders })
     }
 
     /// Returns the name and the contents of the object.
-    pub(super) fn sign(mut self, credential: &Credential) -> (String, Bytes) {
+    pub(super) fn sign(
+        mut self,
+        credential: &Credential,
+        keyring: &Keyring,
+        stored_orders: &RekeyOrders,
+    ) -> (String, Bytes) {
         self.name.signer_prefix = get_prefix(credential.peer().key.0);
-        sign_object(credential, self.name.format_object_name(), self.encode())
+        sign_object(credential, self.name.format_object_name(), self.encode(keyring, stored_orders))
+    }
+}
+
+/// A [`Pack`] as a bucket stores it.
+#[derive(Default, Serialize, Deserialize)]
+pub struct PackBody {
+    batches: Bytes,
+    pub(super) content: BTreeMap<Hash, BatchPosition>,
+    pub rekey_orders: RekeyOrders,
+}
+
+impl PackBody {
+    pub(super) fn decode(encoded: &[u8]) -> Result<Self, DecodeError> {
+        PACK_FORMAT.decode(encoded)
+    }
+
+    /// Returns the ciphertexts of the batches, and adds the keys of the pack's orders to `keyring`.
+    pub fn split_batches(&self, keyring: &Keyring) -> Result<Vec<Bytes>, DecodeError> {
+        keyring.open_orders(&self.rekey_orders);
+        split_batches(keyring, &self.batches)
     }
 }
 

@@ -10,8 +10,8 @@ use pallas_wire::ids::{Epoch, LogPoint};
 
 use super::objects::{Pack, PackName, get_prefix};
 
-/// It takes 8 s at 256 kbit/s, which is what an outage can waste.
-pub(super) const MAX_PACK_BYTES: usize = 256 << 10;
+/// The size of the batches. Joined, they take about 10 s at 256 kbit/s, which is what an outage can waste.
+pub(super) const MAX_PACK_BYTES: usize = 1 << 20;
 
 /// What a server passes to its disk, in order.
 pub(crate) enum LogEvent {

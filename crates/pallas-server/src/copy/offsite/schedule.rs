@@ -104,14 +104,17 @@ impl Uplink {
         progress.lacks_content |= packs.iter().any(|pack| !pack.content.is_empty());
     }
 
-    pub fn get_directory(&self) -> PathBuf {
-        self.data_directory.join(DIRECTORY_NAME)
+    pub fn get_pin_directory(&self) -> PathBuf {
+        self.data_directory.join(DIRECTORY_NAME).join("pinned")
     }
 }
 
 /// The threads end once every clone is dropped.
 #[derive(Clone)]
-pub(crate) struct OffsiteSchedule(Arc<Uplink>);
+pub(crate) struct OffsiteSchedule(
+    /// Invalid settings are only reported, because a spare must rebuild without an engineer.
+    Result<Arc<Uplink>, String>,
+);
 
 impl OffsiteSchedule {
     /// Without `options`, it only deletes what an earlier process has spooled, which no erasure would reach.
@@ -126,17 +129,25 @@ impl OffsiteSchedule {
             return Ok(None);
         };
         let budget = Arc::new(DailyBudget::open(directory.join("usage"), daily_budget_bytes));
+        let bucket = match Bucket::open_with(&url, Some(budget.clone()), |name| std::env::var(name).ok()) {
+            Ok(bucket) => bucket,
+            Err(error) => {
+                tracing::error!(%error, "this server keeps no off-site copy");
+                return Ok(Some(Self(Err(error.to_string()))));
+            }
+        };
         let uplink = Arc::new(Uplink {
-            bucket: Bucket::open_with(&url, Some(budget.clone()), |name| std::env::var(name).ok())?,
+            bucket,
             budget,
             credential: source.credential.clone(),
             keyring: source.copy.keyring.clone(),
             data_directory: source.copy.data_directory.clone(),
             pack_interval: seal_interval.clamp(POLL_INTERVAL, MAX_PACK_INTERVAL),
             state_interval: seal_interval.min(MAX_STATE_INTERVAL / SEALS_PER_STATE) * SEALS_PER_STATE,
-            spool: Spool::open(&directory.join("log"))?.into(),
+            spool: Spool::open(&directory.join("log")).into(),
             progress: Mutex::default(),
         });
+        remove_directory(&uplink.get_pin_directory());
         let (events, spooler_source, weak) = (source.copy.observe_log(), source.clone(), Arc::downgrade(&uplink));
         std::thread::Builder::new()
             .name("offsite-spool".into())
@@ -144,15 +155,19 @@ impl OffsiteSchedule {
         let (mut log, mut states) = (LogUploader::default(), StateUploader::new(Box::new(source.clone())));
         spawn_uploader(0, Arc::downgrade(&uplink), move |uplink| log.run_step(uplink))?;
         spawn_uploader(1, Arc::downgrade(&uplink), move |uplink| states.run_step(uplink))?;
-        Ok(Some(Self(uplink)))
+        Ok(Some(Self(Ok(uplink))))
     }
 
     pub fn get_current_time(&self) -> Option<SystemTime> {
-        self.0.progress.lock().current_at
+        self.0.as_ref().ok()?.progress.lock().current_at
     }
 
     pub fn get_status(&self) -> OffsiteStatus {
-        let progress = self.0.progress.lock();
+        let uplink = match &self.0 {
+            Ok(uplink) => uplink,
+            Err(error) => return OffsiteStatus { error: Some(error.clone()), is_refused: true, ..Default::default() },
+        };
+        let progress = uplink.progress.lock();
         let errors = || progress.errors.iter().flatten();
         let is_temporary = |error: &&OffsiteError| {
             matches!(error, OffsiteError::Unreachable { .. } | OffsiteError::BudgetExhausted { .. })
@@ -160,7 +175,7 @@ impl OffsiteSchedule {
         let lasting_error = errors().find(|error| !is_temporary(error));
         OffsiteStatus {
             age_seconds: progress.current_at.map(|time| time.elapsed().unwrap_or_default().as_secs()),
-            used_bytes_today: self.0.budget.get_used_bytes(),
+            used_bytes_today: uplink.budget.get_used_bytes(),
             error: lasting_error.or(errors().next()).map(ToString::to_string),
             is_refused: lasting_error.is_some(),
             ..progress.status.clone()

@@ -6,16 +6,19 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use bytes::Bytes;
 use pallas_codec::hash::Hash;
-use pallas_net::files::{self, FileError};
-use pallas_wire::ids::BranchId;
+use pallas_codec::versioned::Format;
+use pallas_net::files;
+use pallas_wire::ids::{BatchPosition, BranchId};
 
 use super::objects::{LogOffset, Pack, PackName, follow_packs, get_prefix};
 use super::packer::MAX_PACK_BYTES;
 use crate::copy::checked_file::{append_checksum, strip_checksum};
 use crate::store::read_free_bytes;
 
-/// It takes 9 hours at 256 kbit/s.
+const FORMAT: Format = Format::new("a spooled pack", 1);
+/// Its upload takes 3 hours at 256 kbit/s.
 const MAX_BYTES: u64 = 1 << 30;
 /// A working uplink takes a pack within this time, so an erasure need not interrupt the log.
 const ERASURE_DELAY: Duration = Duration::from_secs(10 * 60);
@@ -33,22 +36,22 @@ pub(super) struct Spool {
 }
 
 impl Spool {
-    pub fn open(directory: &Path) -> Result<Self, FileError> {
-        files::create_private_directory(directory)?;
+    pub fn open(directory: &Path) -> Self {
         let read_entry = |path: PathBuf| {
             let (name, erasure_prefix) = path.file_name()?.to_str()?.split_once('.')?;
             let (name, erasure_prefix) = (PackName::parse(name)?, erasure_prefix.parse().ok()?);
             Some((name, SpooledFile { size_bytes: path.metadata().ok()?.len(), path, erasure_prefix }))
         };
-        let files = files::list_directory(directory)?.into_iter().filter_map(read_entry).collect();
-        Ok(Self { directory: directory.to_owned(), files })
+        let files = files::list_directory(directory).into_iter().flatten().filter_map(read_entry).collect();
+        Self { directory: directory.to_owned(), files }
     }
 
     /// The oldest packs give way, so that the spool never takes more than half of the disk's free space.
     pub fn add_pack(&mut self, pack: &Pack, erasure_digest: Hash) {
-        let (contents, erasure_prefix) = (append_checksum(pack.encode()), get_prefix(erasure_digest.0));
+        let (contents, erasure_prefix) =
+            (append_checksum(FORMAT.encode(&(&pack.ciphertexts, &pack.content))), get_prefix(erasure_digest.0));
         let path = self.directory.join(format!("{}.{erasure_prefix}", pack.name));
-        if let Err(error) = std::fs::write(&path, &contents) {
+        if let Err(error) = std::fs::create_dir_all(&self.directory).and_then(|()| std::fs::write(&path, &contents)) {
             tracing::warn!(%error, "cannot spool saved writes; the off-site copy gets them with their seal");
         }
         self.files.insert(pack.name, SpooledFile { path, size_bytes: contents.len() as u64, erasure_prefix });
@@ -93,14 +96,16 @@ impl Spool {
                 break;
             }
             let contents = std::fs::read(&self.files[&name].path).unwrap_or_default();
-            let Some(pack) = strip_checksum(&contents).and_then(|encoded| Pack::decode(name, encoded).ok()) else {
+            let fields = strip_checksum(&contents)
+                .and_then(|encoded| FORMAT.decode::<(Vec<Bytes>, BTreeMap<Hash, BatchPosition>)>(encoded).ok());
+            let Some((ciphertexts, content)) = fields else {
                 self.remove_packs(|other| *other == name);
                 break;
             };
             let joined = joined.get_or_insert(Pack::new(name));
             joined.name = PackName { start: joined.name.start, ..name };
-            joined.ciphertexts.extend(pack.ciphertexts);
-            joined.content.extend(pack.content);
+            joined.ciphertexts.extend(ciphertexts);
+            joined.content.extend(content);
         }
         joined
     }

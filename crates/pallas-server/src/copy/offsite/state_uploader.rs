@@ -5,7 +5,6 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use pallas_codec::hash::Hash;
-use pallas_net::files::FileError;
 
 use super::objects::{Pack, State};
 use super::packer::MAX_PACK_BYTES;
@@ -20,6 +19,8 @@ use crate::copy::backup::source::BackupSource;
 
 /// With fewer bytes of attachments left, followers wait for the whole state.
 const MIN_DEFERRED_BYTES: u64 = 1 << 20;
+/// Typical batches shrink by this factor in a pack.
+const JOINING_RATIO: u64 = 3;
 /// A state lists every stripe, so its interval grows by this factor for each such number of them.
 const STRIPES_PER_INTERVAL: usize = 10_000;
 /// The stripes of the bucket are listed again about daily, which finds those that were deleted or truncated there.
@@ -27,16 +28,16 @@ const STATE_INTERVALS_PER_LISTING: u32 = 144;
 
 /// What the uploader needs from the server.
 pub(super) trait StateSource: Send {
-    /// Returns the newest complete state, if it is of the epoch of `saved`.
-    fn find_state(&self, saved: &SavedLog) -> Option<State>;
+    /// Returns the newest state, if it is of the epoch of `saved`. The server has all stripes of one that `is_complete`.
+    fn find_state(&self, saved: &SavedLog, is_complete: bool) -> Option<State>;
     fn list_attachment_stripes(&self, state: &State) -> BTreeSet<Hash>;
     /// Has the server pull a stripe whose local file is damaged.
     fn request_repair(&self, hash: Hash);
 }
 
 impl StateSource for BackupSource {
-    fn find_state(&self, saved: &SavedLog) -> Option<State> {
-        let file = self.copy.list_value_files().into_iter().rfind(|file| file.summary.is_complete)?;
+    fn find_state(&self, saved: &SavedLog, is_complete: bool) -> Option<State> {
+        let file = self.copy.list_value_files().into_iter().rfind(|file| file.summary.is_complete || !is_complete)?;
         let is_current = (file.summary.genesis, file.summary.version.epoch) == (saved.genesis, saved.epoch);
         State::new(is_current.then_some(file)?, &self.copy.keyring, Some(saved.erasure_digest))
     }
@@ -79,6 +80,10 @@ pub(super) struct StateUploader {
     updated_at: Option<Instant>,
     planned_at: Option<Instant>,
     target: Option<Target>,
+    /// Whether the bucket lacks a whole state from which the packs continue.
+    is_incomplete: bool,
+    /// That of the bucket's newest whole state.
+    erasure_digest: Option<Hash>,
     round: RoundSize,
     has_failed: bool,
 }
@@ -93,6 +98,8 @@ impl StateUploader {
             updated_at,
             planned_at,
             target,
+            is_incomplete: true,
+            erasure_digest: None,
             round: RoundSize::default(),
             has_failed: false,
         }
@@ -106,11 +113,14 @@ impl StateUploader {
         }
         let Some(saved) = saved else { return Ok(false) };
         let result = self.advance(uplink, &saved);
-        if matches!(
-            result,
-            Err(OffsiteError::LaterEpoch { .. } | OffsiteError::OtherHistory(_) | OffsiteError::Copy(_))
-        ) {
-            self.close_writer(uplink);
+        match result {
+            Err(OffsiteError::Copy(CopyError::DamagedStripe { .. })) => self.target = None,
+            Ok(_)
+            | Err(
+                OffsiteError::Unreachable { .. } | OffsiteError::Refused { .. } | OffsiteError::BudgetExhausted { .. },
+            ) => {}
+            // Nothing that is known of the bucket may still hold.
+            Err(_) => self.close_writer(uplink),
         }
         self.has_failed = result.is_err();
         let stripes = self.target.iter().flat_map(|target| &target.missing_stripes);
@@ -119,7 +129,7 @@ impl StateUploader {
     }
 
     fn close_writer(&mut self, uplink: &Uplink) {
-        (self.writer, self.target, self.listed_at, self.updated_at) = Default::default();
+        (self.writer, self.target, self.listed_at, self.updated_at, self.erasure_digest) = Default::default();
         let progress = &mut *uplink.progress.lock();
         (progress.cursor, progress.lacks_content) = (None, true);
     }
@@ -134,19 +144,23 @@ impl StateUploader {
         if self.target.is_none() && has_elapsed(self.listed_at, interval * STATE_INTERVALS_PER_LISTING) {
             writer.list_stripes()?;
             writer.forget_truncated_stripes(&StripeFiles::open_seed(&uplink.data_directory));
+            let stored = find_newest_state(writer);
+            self.is_incomplete = stored.is_none_or(|state| !state.is_whole || !writer.has_all_stripes(state));
+            self.erasure_digest = self.erasure_digest.or(stored.and_then(|state| state.erasure_digest));
             (self.listed_at, self.planned_at) = (Some(Instant::now()), None);
         }
         // The plan needs no uplink, so it also bounds the spool and drops erased stripes during an outage.
         if has_elapsed(self.planned_at, uplink.pack_interval.min(Duration::from_secs(2))) {
             self.planned_at = Some(Instant::now());
-            self.select_target(uplink, saved, has_elapsed(self.updated_at, interval))?;
+            self.select_target(uplink, saved, has_elapsed(self.updated_at, interval));
         }
         Ok(self.upload_content(uplink)? || self.upload_round(uplink)?)
     }
 
     /// Claims the bucket, and lets the packs continue its log.
     fn open_writer(&self, uplink: &Uplink, saved: &SavedLog) -> Result<Option<BucketWriter>> {
-        let Some(state) = self.source.find_state(saved) else { return Ok(None) };
+        // A server may copy its attachments for hours after its rebuild.
+        let Some(state) = self.source.find_state(saved, false) else { return Ok(None) };
         let (bucket, credential, epoch) = (uplink.bucket.clone(), &uplink.credential, saved.epoch);
         let writer = BucketWriter::open(
             bucket,
@@ -155,7 +169,11 @@ impl StateUploader {
             &uplink.data_directory,
             Trigger::Schedule,
         )?;
-        uplink.bucket.write_object(Pack::create_claim(saved.genesis, epoch).sign(credential))?;
+        uplink.bucket.write_object(Pack::create_claim(saved.genesis, epoch).sign(
+            credential,
+            &uplink.keyring,
+            &Default::default(),
+        ))?;
         let offset = find_newest_state(&writer).map(|state| writer.catalog.find_log_end(state));
         let progress = &mut *uplink.progress.lock();
         progress.cursor = offset.map(|offset| LogCursor { epoch, offset, is_connected: true });
@@ -168,38 +186,37 @@ impl StateUploader {
         Ok(Some(writer))
     }
 
-    fn select_target(&mut self, uplink: &Uplink, saved: &SavedLog, is_due: bool) -> Result<()> {
-        let (Some(writer), cursor) = (&self.writer, uplink.progress.lock().cursor) else { return Ok(()) };
+    fn select_target(&mut self, uplink: &Uplink, saved: &SavedLog, is_due: bool) {
+        let (Some(writer), cursor) = (&self.writer, uplink.progress.lock().cursor) else { return };
         let backlog = cursor.map(|cursor| uplink.spool.lock().measure_backlog(saved.epoch.branch(), cursor.offset));
         // The log uploader may have taken packs from the spool since the cursor was read.
         let uploaded = uplink.progress.lock().cursor.map(|cursor| cursor.offset);
         let has_gap = backlog.is_none_or(|(_, end)| end < saved.end && uploaded == cursor.map(|cursor| cursor.offset));
         let backlog_bytes = backlog.map_or(0, |(size, _)| size);
-        let stored = find_newest_state(writer);
-        let current = self.target.as_ref().map(|target| &target.state).or(stored);
-        let has_new_erasures = current.is_none_or(|state| state.erasure_digest != Some(saved.erasure_digest));
-        let is_incomplete =
-            self.target.is_none() && stored.is_none_or(|state| !state.is_whole || !writer.has_all_stripes(state));
+        let digest = self.target.as_ref().map_or(self.erasure_digest, |target| target.state.erasure_digest);
+        let has_new_erasures = digest != Some(saved.erasure_digest);
+        let is_incomplete = self.is_incomplete && self.target.is_none();
         let is_due = is_due && self.target.is_none();
         // An upload that connects the log is not restarted while it progresses, or an overload would never let it end.
         let may_skip = (has_gap || backlog_bytes > MAX_PACK_BYTES as u64)
             && (self.has_failed || self.target.is_none() || cursor.is_none_or(|cursor| cursor.is_connected));
         if !(may_skip || has_new_erasures || is_incomplete || is_due) {
-            return Ok(());
+            return;
         }
-        let Some(state) = self.source.find_state(saved) else { return Ok(()) };
+        let Some(state) = self.source.find_state(saved, true) else { return };
         let source = StripeFiles::open_seed(&uplink.data_directory);
         let mut missing_stripes = writer.list_missing_stripes(&state, &source);
-        let is_cheaper = missing_stripes.iter().map(|(_, size)| size).sum::<u64>() < backlog_bytes;
+        let is_cheaper = missing_stripes.iter().map(|(_, size)| size).sum::<u64>() < backlog_bytes / JOINING_RATIO;
         let skips_log = may_skip && (has_gap || is_cheaper) && cursor.is_none_or(|cursor| cursor.offset < state.sealed);
         let is_urgent = skips_log || has_new_erasures || is_incomplete;
         if !is_urgent && !is_due {
-            return Ok(());
+            return;
         }
         if skips_log {
+            self.is_incomplete = true;
             let progress = &mut *uplink.progress.lock();
             progress.cursor = Some(LogCursor { epoch: saved.epoch, offset: state.sealed, is_connected: false });
-            progress.is_restorable = false;
+            (progress.is_restorable, progress.is_report_due) = (false, true);
             progress.content.retain(|_, position| *position > state.sealed.batch);
             uplink.spool.lock().remove_packs(|name| name.end <= state.sealed);
         }
@@ -209,11 +226,11 @@ impl StateUploader {
         };
         missing_stripes.sort_by_key(|(hash, _)| !attachment_stripes.contains(hash));
         self.target = None;
-        let pin_directory = uplink.get_directory().join("pinned");
-        remove_directory(&pin_directory);
-        let pinned = StripeFiles::open(&pin_directory).map_err(FileError::wrap("create", &pin_directory))?;
+        let pin_directory = uplink.get_pin_directory();
         // Without its link, a stripe is read from the data directory while that has it.
-        missing_stripes.iter().for_each(|&(hash, _)| _ = source.link_stripe(hash, &pinned));
+        if let Ok(pinned) = StripeFiles::open(&pin_directory) {
+            missing_stripes.iter().for_each(|&(hash, _)| _ = source.link_stripe(hash, &pinned));
+        }
         self.target = Some(Target {
             older_stripes: writer.list_stored_stripes(),
             state,
@@ -223,7 +240,6 @@ impl StateUploader {
             has_published_records: false,
             pin_directory,
         });
-        Ok(())
     }
 
     /// Uploads attachments that packs name, once no pack waits. Returns whether it has.
@@ -299,18 +315,12 @@ impl StateUploader {
 
     fn publish_target(&mut self, uplink: &Uplink) -> Result<bool> {
         let (Some(writer), Some(target)) = (&mut self.writer, &self.target) else { return Ok(false) };
-        let had_state = find_newest_state(writer).is_some();
-        writer.refresh()?;
-        if had_state && find_newest_state(writer).is_none() {
-            tracing::warn!("the off-site copy was deleted; uploading it again");
-            self.close_writer(uplink);
-            return Ok(true);
-        }
         writer.write_state(&target.state, target.state.sign(&uplink.credential).1)?;
         record_state(uplink, &target.state);
         let earlier_state_count =
             writer.delete_obsolete_objects(&target.state, &target.older_stripes, &list_content(uplink))?;
         uplink.progress.lock().status.earlier_state_count = earlier_state_count;
+        (self.is_incomplete, self.erasure_digest) = (false, target.state.erasure_digest);
         (self.target, self.updated_at) = (None, Some(Instant::now()));
         Ok(true)
     }

@@ -5,8 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use object_store::memory::InMemory;
+use pallas_codec::cipher::DataKey;
 use pallas_codec::entry::WritePosition;
 use pallas_codec::hash::Hash;
+use pallas_codec::keyring::Keyring;
 use pallas_net::Credential;
 use pallas_net::fleet::FleetDirectory;
 use pallas_wire::identity::Role;
@@ -17,7 +19,7 @@ use tempfile::TempDir;
 
 use super::budget::DailyBudget;
 use super::log_uploader::LogUploader;
-use super::objects::format_stripe_name;
+use super::objects::{Pack, format_stripe_name};
 use super::schedule::{SavedLog, Uplink};
 use super::spool::Spool;
 use super::state_uploader::{StateSource, StateUploader};
@@ -66,7 +68,7 @@ impl Fleet {
             credential: credential.into(),
             pack_interval: Duration::ZERO,
             state_interval: Duration::ZERO,
-            spool: Spool::open(&data_directory.join("log")).unwrap().into(),
+            spool: Spool::open(&data_directory.join("log")).into(),
             data_directory,
             progress: Mutex::default(),
         };
@@ -93,7 +95,7 @@ impl Fleet {
 }
 
 impl StateSource for Arc<Mutex<State>> {
-    fn find_state(&self, saved: &SavedLog) -> Option<State> {
+    fn find_state(&self, saved: &SavedLog, _: bool) -> Option<State> {
         Some(State { erasure_digest: Some(saved.erasure_digest), ..self.lock().clone() })
     }
 
@@ -129,7 +131,8 @@ impl Server {
         let SavedLog { genesis, epoch, end: start, erasure_digest, .. } = self.edit_saved_log(|_| ());
         let end = LogOffset { batch: start.batch.next(), write: WritePosition(start.write.0 + 1) };
         let mut pack = Pack::create_report(genesis, epoch, end, 1);
-        (pack.name.start, pack.ciphertexts) = (start, vec![vec![0; size_bytes].into()]);
+        (pack.name.start, pack.ciphertexts) =
+            (start, vec![Vec::from_iter(rand::random_iter::<u8>().take(size_bytes)).into()]);
         pack.content = content.into_iter().map(|hash| (hash, end.batch)).collect();
         self.uplink.add_content(std::slice::from_ref(&pack));
         self.uplink.spool.lock().add_pack(&pack, erasure_digest);
@@ -207,19 +210,19 @@ fn new_writes_overtake_a_merge_whose_upload_outlasts_the_next_merge() {
 
 #[test]
 fn after_an_outage_the_smaller_of_the_backlog_and_the_new_stripes_is_sent_first() {
-    for (last_stripe, is_log_sent) in [(1, false), (9, true)] {
+    for (last_stripe, is_log_sent) in [(1, false), (12, true)] {
         let fleet = Fleet::create();
         let mut server = start_uploaded_server(&fleet, None);
-        (0..5).for_each(|_| server.save_batch(STRIPE_BYTES));
+        (0..15).for_each(|_| server.save_batch(STRIPE_BYTES));
         server.seal_stripes(0..=last_stripe);
         let used_bytes = server.uplink.budget.get_used_bytes();
 
         server.step_states(2).unwrap();
         server.upload_log().unwrap();
 
-        assert_eq!(fleet.verify_position().unwrap(), 6);
+        assert_eq!(fleet.verify_position().unwrap(), 16);
         assert_eq!(fleet.list_stripes().len(), if is_log_sent { 1 } else { 2 });
-        assert_eq!(server.uplink.budget.get_used_bytes() - used_bytes > 5 * STRIPE_BYTES as u64, is_log_sent);
+        assert_eq!(server.uplink.budget.get_used_bytes() - used_bytes > 15 * STRIPE_BYTES as u64, is_log_sent);
     }
 }
 
@@ -382,14 +385,40 @@ fn a_deleted_or_truncated_stripe_fails_the_verification_and_is_uploaded_again() 
 }
 
 #[test]
+fn an_emptied_bucket_gets_every_stripe_before_its_next_state() {
+    let fleet = Fleet::create();
+    let mut server = start_uploaded_server(&fleet, None);
+    server.uplink.state_interval = Duration::from_secs(3600);
+    let bucket = fleet.open_bucket();
+    for prefix in ["values", "log", "stripes"] {
+        let names = bucket.list_objects(prefix, None).unwrap().into_iter().map(|(name, _)| format!("{prefix}/{name}"));
+        bucket.delete_objects(names.collect()).unwrap();
+    }
+    server.edit_saved_log(|saved| saved.erasure_digest = Hash([1; 32]));
+
+    assert!(matches!(server.upload_all(), Err(OffsiteError::LostState(_))));
+
+    server.upload_all().unwrap();
+    assert_eq!(fleet.verify_position().unwrap(), 1);
+}
+
+#[test]
 fn the_formats_match_their_golden_bytes() {
     let create_offset = |batch, write| LogOffset { batch: BatchPosition(batch), write: WritePosition(write) };
     let mut pack = Pack::create_report(Hash([0xab; 32]), 3.into(), create_offset(5, 20), 1_800_000_000);
     (pack.name.start, pack.ciphertexts) = (create_offset(4, 18), vec!["ab".into()]);
     assert_eq!(pack.name.to_string(), "000000000000003-000000000005-000000000020-01800000000-4-18-abababab-00000000");
     assert_eq!(
-        (PackName::parse(&pack.name.to_string()), hex::encode(pack.encode())),
-        (Some(pack.name), "01010261620000".into())
+        (
+            PackName::parse(&pack.name.to_string()),
+            hex::encode(pack.encode(&Keyring::new(DataKey([1; 32])), &Default::default()))
+        ),
+        (
+            Some(pack.name),
+            "014bccd01c83eded60ad79366c164b8672770c9861e6161c8bff7283a17f336f57298067c15303e0\
+             788f94fe8d0a87543c9d37a0b70c9dafa266d63535adbc562d1b94d42f93cf52a29933c0ca0000"
+                .into()
+        )
     );
 
     let file = ValueFile::create_quarantine(BTreeSet::new(), BTreeSet::new());

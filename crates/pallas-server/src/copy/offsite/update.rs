@@ -71,9 +71,9 @@ impl OffsiteUpdate {
         let state =
             State::new(file, keyring, snapshot.erasure_digest).ok_or_else(|| CopyError::WrongKey(directory.into()))?;
         Ok(Self {
-            claim: Pack::create_claim(genesis, epoch).sign(credential),
+            claim: Pack::create_claim(genesis, epoch).sign(credential, keyring, &Default::default()),
             state: state.sign(credential),
-            packs: packs.into_iter().map(|pack| pack.sign(credential)).collect(),
+            packs: packs.into_iter().map(|pack| pack.sign(credential, keyring, &Default::default())).collect(),
             is_newest: saved_end.is_some(),
         })
     }

@@ -53,7 +53,12 @@ impl BucketWriter {
     /// Fails if the bucket belongs to another history or a later epoch, or if its disk is not mounted.
     pub fn refresh(&mut self) -> Result<()> {
         self.identify_destination()?;
+        let get_newest_name = |catalog: &Catalog| catalog.iter_states().next_back().map(State::get_name);
+        let previous_name = get_newest_name(&self.catalog);
         self.catalog.refresh()?;
+        if get_newest_name(&self.catalog) < previous_name {
+            return Err(OffsiteError::LostState(self.catalog.bucket.url.clone()));
+        }
         let packs = self.catalog.iter_packs().map(|name| (name.epoch, name.genesis_prefix));
         let states = self.catalog.iter_states().map(|state| (state.get_epoch(), state.get_name().value.genesis_prefix));
         let writers = BTreeSet::from_iter(packs.chain(states));
@@ -123,10 +128,11 @@ impl BucketWriter {
 
     /// Adds `state`, whose stripes are stored, unless the bucket has it. `contents` is its signed form.
     pub fn write_state(&mut self, state: &State, contents: Bytes) -> Result<()> {
+        // An earlier epoch may have added packs since, which only a whole listing shows.
+        self.catalog.forget_packs();
         self.refresh()?;
         let name = state.get_name();
-        let is_equal = |stored: &State| stored.get_name() == name && stored.erasure_digest == state.erasure_digest;
-        if !self.catalog.iter_states().any(is_equal) {
+        if !self.catalog.iter_states().any(|stored| stored.get_name() == name) {
             self.catalog.bucket.write_object((name.format_object_name(), contents.clone()))?;
             self.catalog.insert_state(name, &contents)?;
             self.written_bytes += contents.len() as u64;

@@ -101,7 +101,7 @@ fn the_command_writes_verifies_and_downloads_a_bucket() {
     primary.kill();
     site.assert_command_fails(&update, "--credential");
     site.run_command(&format!("{update} --credential primary.credential"));
-    site.run_command(&format!("backup --data-dir {url} --output usb --verify"));
+    site.run_command(&format!("backup --data-dir {url} --output usb --verify --credential primary.credential"));
     for location in [&url, "cloud/north", "usb", &format!("file://{}", site.get_path("usb").display())] {
         assert_eq!(site.run_command(&format_offline_export(location)), expected, "{location}");
     }
