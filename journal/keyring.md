@@ -21,6 +21,4 @@ ciphertext reveals no record. With rotating tags, a spare that lacks the newest 
 blame its holder. The cost: a stolen credential can still make a valid tag. Using it needs an unrevoked device, and nodes with a valid
 credential are trusted anyway.
 
-**Left for the rotation itself.** `DecodeError::UnknownKey` is distinct from corruption, but cannot occur while sites have one key.
-Callers that discard the error (`decrypt_batches`, `ValueFile::decrypt`, `read_pages`, `ExtentReader`) must then stop treating it
-as damage. A running server must also share one keyring between its threads; today each has a copy.
+[rekey.md](rekey.md) describes the rotation itself.

@@ -15,6 +15,12 @@ fn servers_with_two_addresses_cause_no_violation() {
 }
 
 #[test]
+fn rekeys_before_a_forced_recovery_cause_no_violation() {
+    let options = Options { is_rekey_forced: true, is_flood_forced: true, ..Options::default() };
+    assert_eq!(run_seeds(0..30, |seed| run_seed(seed, options)).violations, [].into());
+}
+
+#[test]
 fn seeds_that_stalled_for_lack_of_space_make_progress() {
     let seeds = [70101949, 70242886, 70987311, 91000465, 91014690, 91017728, 91018656, 91018948, 91021357];
     let report = run_seeds(0..seeds.len() as u64, |index| run_seed(seeds[index as usize], Options::default()));

@@ -57,8 +57,10 @@ pub(in crate::archive) struct Rekeyer {
     next_survey_at: Instant,
     /// Every publication causes a survey, so a page that cannot be replaced yet must not cause one at once.
     next_replacement_at: Instant,
-    /// Since when the result of a step has been staged.
+    /// Since when a staged segment has contained an outdated one.
     staged_since: Option<Instant>,
+    /// Whether the next commit ends such a wait. A step then starts before a dropped merge can start again.
+    is_resolving: bool,
     /// The job of the last step.
     step_job: Option<JobId>,
     /// Only a survey after a step allows the next one, so that a due merge can start in between.
@@ -76,6 +78,7 @@ impl Rekeyer {
     }
 
     pub fn on_committed(&mut self, now: Instant) {
+        self.is_step_due |= std::mem::take(&mut self.is_resolving);
         if !self.progress.is_complete {
             self.next_survey_at = now;
         }
@@ -141,35 +144,43 @@ impl Rekeyer {
         }
         self.progress = RekeyProgress { remaining_bytes: Some(remaining_bytes), is_complete };
         self.is_step_due = !is_complete && self.step_job.is_none_or(|job| jobs.get_kind(job).is_none());
-        self.promote_overdue_steps(context, jobs, publisher, manifest);
+        self.resolve_overdue_segments(context, jobs, publisher, manifest);
         if context.now >= self.next_replacement_at {
             self.replace_metadata(context, publisher, manifest);
         }
     }
 
-    /// Unlike a merge, a step does not wait for ever for holders that are full.
-    fn promote_overdue_steps(
+    /// Drops the merges that keep outdated segments busy, and promotes the steps that lack only holders which are full.
+    fn resolve_overdue_segments(
         &mut self,
         context: &Context,
         jobs: &Jobs,
         publisher: &mut Publisher,
         manifest: &Manifest,
     ) {
-        let is_step = |staged: &&Segment| {
-            !staged.is_erasure && manifest.segments.iter().any(|input| input.positions == staged.positions)
-        };
-        let steps = manifest.staged_segments.iter().filter(is_step);
-        self.staged_since = steps.clone().next().map(|_| self.staged_since.unwrap_or(context.now));
+        let is_outdated = |input: &Segment| input.stripes.iter().any(|hash| self.outdated_stripes.contains(hash));
+        let blocking = Vec::from_iter(manifest.staged_segments.iter().filter(|staged| {
+            !staged.is_erasure && manifest.segments.iter().any(|input| staged.contains(input) && is_outdated(input))
+        }));
+        self.staged_since = blocking.first().map(|_| self.staged_since.unwrap_or(context.now));
         let timeout = context.config.scan_interval * MAX_AWAITED_SCANS;
         // A repair could still widen the replaced stripes.
-        if self.staged_since.is_some_and(|time| context.now - time >= timeout)
-            && !jobs.has_unfinished(JobKind::Repair)
-            && publisher.is_idle()
+        if self.staged_since.is_none_or(|time| context.now - time < timeout)
+            || jobs.has_unfinished(JobKind::Repair)
+            || !publisher.is_idle()
         {
-            let steps =
-                steps.filter(|step| is_rewrite_final(context, manifest, step, manifest.iter_built_stripes(step)));
-            publisher.queue_edits(None, steps.map(|step| Edit::Promote(step.positions.clone())).collect());
+            return;
         }
+        let resolve_segment = |staged: &Segment| {
+            let positions = staged.positions.clone();
+            if manifest.segments.iter().all(|input| input.positions != positions) {
+                return Some(Edit::Unstage(positions));
+            }
+            is_rewrite_final(context, manifest, staged, manifest.iter_built_stripes(staged))
+                .then_some(Edit::Promote(positions))
+        };
+        publisher.queue_edits(None, blocking.into_iter().filter_map(resolve_segment).collect());
+        self.is_resolving = !publisher.is_idle();
     }
 
     /// Has the outdated parts of the manifest written again that no step would replace.
