@@ -45,3 +45,5 @@ No fix was tried for these known issues:
 [link-gate.md](link-gate.md) says what stands in the way of slow hidden stations.
 
 Gaps in the checks: only a simulated test bounds the bytes that an old disk downloads; the real one bounds those that it writes. The salvage comparison requires equal lists of conflicts only if the sources return together, and its writes have no envelopes. The simulator treats keyless markers as equivalent.
+- In one simulator seed with a flood, erasures and a rekey, a purge logged an edit again as a conflict under a derived id, and the checker reported it as not issued. `register_repeated_change` found no original. A changed schedule lost the seed, so it is unknown which of the two is wrong.
+- `check` takes a running spare for one that lacks the data key if it was issued after the last rekey, has never served, and has a disk fault. `fleet status` does not notice a rekey that headquarters has signed and the site has not applied, unless the site knows the revoked server.
