@@ -724,9 +724,23 @@ components:
         equal: {$ref: "#/components/schemas/Scalar"}
         min: {$ref: "#/components/schemas/Scalar"}
         max: {$ref: "#/components/schemas/Scalar"}
+        attachment_bytes:
+          type: [integer, "null"]
+          format: int64
+          minimum: 0
+          writeOnly: true
+          description: Also keep the newest attachments of the records, up to this total size.
+    HeldAttachments:
+      type: object
+      required: [max_bytes, stored_count, stored_bytes, complete]
+      properties:
+        max_bytes: {type: integer, format: int64}
+        stored_count: {type: integer, format: int64}
+        stored_bytes: {type: integer, format: int64}
+        complete: {type: boolean}
     Subscription:
       type: object
-      required: [name, selection, complete, position, age_ms, failure]
+      required: [name, selection, complete, position, age_ms, failure, attachments]
       properties:
         name: {type: string}
         selection: {$ref: "#/components/schemas/Selection"}
@@ -737,6 +751,7 @@ components:
           type: [integer, "null"]
           format: int64
         failure: {oneOf: [{$ref: "#/components/schemas/Error"}, {type: "null"}]}
+        attachments: {oneOf: [{$ref: "#/components/schemas/HeldAttachments"}, {type: "null"}]}
     SubscriptionPage:
       type: object
       required: [items, next]

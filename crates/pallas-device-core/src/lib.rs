@@ -61,7 +61,7 @@ pub use self::request::{
     Consistency, PartialPages, Read, ReadId, ReadOutput, ReadValue, RecordView, ShownVersions, Source, WriteFilter,
     WriteRequest, WriteState, WriteSummary,
 };
-pub use self::status::{DeviceStatus, SubscriptionStatus};
+pub use self::status::{AttachmentStatus, DeviceStatus, SubscriptionStatus};
 use crate::acceptor::{Acceptor, AcceptorConfig, Delivery};
 use crate::space::FreeSpace;
 use crate::storage::{Storage, StorageError};
@@ -229,14 +229,17 @@ impl Device {
         self.client.record_read(storage, shown)
     }
 
-    /// Creates or replaces the subscription `name`, or removes it if `selection` is `None`.
+    /// Creates or replaces the subscription `name`, or removes it if `selection` is `None`. It also holds the newest
+    /// attachments of its records, up to `attachment_bytes` in all.
     pub fn set_subscription(
         &mut self,
         storage: &mut dyn Storage,
         name: &str,
         selection: Option<Selection>,
+        attachment_bytes: u64,
     ) -> Result<(), ClientError> {
-        self.client.set_subscription(storage, name, selection)
+        self.client.set_subscription(storage, name, selection)?;
+        Ok(self.client.set_attachment_limit(storage, name, attachment_bytes)?)
     }
 
     /// Sets the time at which the ages of subscriptions are measured. `time_ms` is the wall clock, since 1970.

@@ -16,6 +16,8 @@ pub struct MemoryStorage {
     pub capacity_bytes: Option<u64>,
     /// A limit of its own for [`Table::Cache`].
     pub cache_capacity_bytes: Option<u64>,
+    /// See [`Storage::set_held_bytes`].
+    pub held_bytes: u64,
     /// The size of the receipts and idempotency keys above which [`Storage::has_excess_history`] holds.
     pub history_capacity_bytes: Option<u64>,
     /// The size of the outbox above which [`Storage::has_excess_outbox`] holds.
@@ -91,6 +93,10 @@ impl Storage for MemoryStorage {
         self.sum_value_bytes(table)
     }
 
+    fn set_held_bytes(&mut self, byte_count: u64) {
+        self.held_bytes = byte_count;
+    }
+
     fn get_slice_row_count(&self) -> usize {
         self.slice_row_count.unwrap_or(SLICE_ROW_COUNT)
     }
@@ -123,7 +129,7 @@ impl Storage for MemoryStorage {
 
     fn available_bytes(&self, table: Table) -> u64 {
         if let Some(capacity_bytes) = self.cache_capacity_bytes.filter(|_| table == Table::Cache) {
-            return capacity_bytes.saturating_sub(self.sum_value_bytes(table));
+            return (capacity_bytes + self.held_bytes).saturating_sub(self.sum_value_bytes(table));
         }
         let is_exempt = matches!(table, Table::Register | Table::TailIndex | Table::ClientState | Table::LiveRecords);
         let Some(capacity_bytes) = self.capacity_bytes.filter(|_| !is_exempt) else { return u64::MAX };

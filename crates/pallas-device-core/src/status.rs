@@ -46,4 +46,17 @@ pub struct SubscriptionStatus {
     pub age: Option<std::time::Duration>,
     /// Why the last attempt to update the subscription failed.
     pub error: Option<ClientError>,
+    /// `None` unless the subscription holds the attachments of its records.
+    pub attachments: Option<AttachmentStatus>,
+}
+
+/// Which attachments of its records a subscription holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize)]
+pub struct AttachmentStatus {
+    pub max_bytes: u64,
+    pub stored_count: u64,
+    pub stored_bytes: u64,
+    /// Whether the device has the newest attachments that fit into `max_bytes` and into its store.
+    #[serde(rename = "complete")]
+    pub is_complete: bool,
 }

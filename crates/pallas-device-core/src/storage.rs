@@ -142,6 +142,9 @@ pub trait Storage {
     /// Makes the next reads come from the flash, and not from a cache that would hide its damage.
     fn evict_cached_pages(&self) {}
 
+    /// Lets [`Table::Cache`] take this much more of the unreserved space, for the chunks that subscriptions hold.
+    fn set_held_bytes(&mut self, _byte_count: u64) {}
+
     /// Returns how many rows a long job may read in one transaction.
     fn get_slice_row_count(&self) -> usize {
         SLICE_ROW_COUNT

@@ -1,6 +1,8 @@
 //! Secondary indexes and subscriptions.
 
-use pallas_device::{IndexCondition, IndexDefinition, Selection, TextMatching, WriteId, WritePosition};
+use pallas_device::{
+    AttachmentStatus, IndexCondition, IndexDefinition, Selection, TextMatching, WriteId, WritePosition,
+};
 
 use crate::device::Device;
 use crate::error::Result;
@@ -34,6 +36,14 @@ enum Selection {
     Index { name: String, condition: IndexCondition },
 }
 
+#[uniffi::remote(Record)]
+struct AttachmentStatus {
+    max_bytes: u64,
+    stored_count: u64,
+    stored_bytes: u64,
+    is_complete: bool,
+}
+
 #[derive(uniffi::Record)]
 pub struct SubscriptionStatus {
     name: String,
@@ -43,6 +53,8 @@ pub struct SubscriptionStatus {
     /// The time since the subscription last had every saved write. Absent during the first load, and if it is unknown.
     age_ms: Option<u64>,
     failure: Option<String>,
+    /// Absent unless the subscription holds attachments.
+    attachments: Option<AttachmentStatus>,
 }
 
 #[uniffi::export(async_runtime = "tokio")]
@@ -73,9 +85,11 @@ impl Device {
         Ok(self.0.query_index(&name, condition, convert_options(options)).await?.into())
     }
 
-    /// Keeps the records of `selection` on the device, across restarts and rebuilds.
-    pub async fn subscribe(&self, name: String, selection: Selection) -> Result<()> {
-        Ok(self.0.subscribe(&name, selection).await?)
+    /// Keeps the records of `selection` on the device, across restarts and rebuilds, and their newest attachments up to
+    /// `attachment_bytes` in all.
+    #[uniffi::method(default(attachment_bytes = 0))]
+    pub async fn subscribe(&self, name: String, selection: Selection, attachment_bytes: u64) -> Result<()> {
+        Ok(self.0.subscribe_with_attachments(&name, selection, attachment_bytes).await?)
     }
 
     pub async fn unsubscribe(&self, name: String) -> Result<()> {
@@ -83,10 +97,18 @@ impl Device {
     }
 
     pub async fn list_subscriptions(&self) -> Result<Vec<SubscriptionStatus>> {
-        let convert_status = |pallas_device::SubscriptionStatus { name, selection, position, age, error }| {
-            let age_ms = age.map(|age| age.as_millis() as u64);
-            SubscriptionStatus { name, selection, position, age_ms, failure: error.map(|error| error.to_string()) }
-        };
+        let convert_status =
+            |pallas_device::SubscriptionStatus { name, selection, position, age, error, attachments }| {
+                let age_ms = age.map(|age| age.as_millis() as u64);
+                SubscriptionStatus {
+                    name,
+                    selection,
+                    position,
+                    age_ms,
+                    failure: error.map(|error| error.to_string()),
+                    attachments,
+                }
+            };
         Ok(self.0.list_subscriptions().await?.into_iter().map(convert_status).collect())
     }
 }

@@ -130,7 +130,8 @@ impl SnapshotPage {
             outcome: Outcome::Applied,
         };
         let entries = Vec::from_iter(self.list_records().into_iter().map(create_entry));
-        let is_columnar = entries.iter().map(get_raw_size).sum::<usize>() >= MIN_COLUMNAR_BYTES;
+        let is_columnar = entries.iter().map(get_raw_size).sum::<usize>() >= MIN_COLUMNAR_BYTES
+            && entries.iter().all(|entry| str::from_utf8(&entry.value).is_ok());
         let block = &if is_columnar { dictionary.encode_block(&entries) } else { encode_rows(&entries) };
         let skeleton = &compress(&postcard::to_stdvec(&self.slices).expect("postcard supports answers"));
         let page = EncodedPage { hash: compute_hash(&entries), is_columnar, skeleton, block };

@@ -8,6 +8,7 @@ mod entry;
 mod evictions;
 mod first_reads;
 mod format;
+mod held_chunks;
 mod lost_marks;
 mod overflow;
 mod pack;
@@ -31,6 +32,7 @@ pub(super) use self::entry::{
 };
 use self::evictions::Evictions;
 pub(super) use self::first_reads::FirstReads;
+use self::held_chunks::HeldChunks;
 use self::lost_marks::LostMarks;
 use self::pack_set::PackSet;
 use self::packing::LooseRows;
@@ -61,6 +63,9 @@ pub(super) struct Cache {
     pub evictions: Evictions,
     packs: PackSet,
     loose_rows: LooseRows,
+    held_chunks: HeldChunks,
+    /// Counts the changes that can alter which attachments the subscriptions should hold.
+    pub holding_change_count: u64,
     /// `None` until it is needed.
     row_index: Option<RowIndex>,
     scan: Option<Scan>,
@@ -102,6 +107,7 @@ impl Cache {
         } else {
             // The first page or update would otherwise wait for this.
             cache.stored_mask = u64::MAX;
+            cache.load_held_chunks(storage)?;
             cache.start_scan(true);
         }
         Ok(cache)
@@ -123,7 +129,12 @@ impl Cache {
         access: &Access,
     ) -> Result<(), StorageError> {
         for (slot, subscription) in &mut self.subscriptions {
-            if subscription.progress.as_ref().is_some_and(|progress| !progress.selector.is_readable(access)) {
+            // A pack of descriptors can have those of several collections.
+            let loses_records = |selector: &Selector| {
+                !selector.is_readable(access)
+                    || subscription.has_descriptors() && !access.can_read(selector.collection())
+            };
+            if subscription.progress.as_ref().is_some_and(|progress| loses_records(&progress.selector)) {
                 subscription.reset_progress();
                 storage.delete(Table::Subscribed, &[slot.0])?;
             }
@@ -246,6 +257,7 @@ impl Cache {
     fn restart_subscriptions(&mut self, storage: &mut dyn Storage) -> Result<(), StorageError> {
         self.subscriptions.values_mut().for_each(Subscription::reset_progress);
         (self.stored_mask, self.loose_rows) = Default::default();
+        self.hold_chunks(storage, Vec::new(), 0)?;
         self.delete_packs(storage, |_| true)?;
         self.clear_table(storage, Table::LiveRecords)?;
         self.clear_table(storage, Table::Subscribed)

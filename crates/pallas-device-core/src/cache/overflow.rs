@@ -212,8 +212,17 @@ impl Cache {
         Ok(())
     }
 
+    /// Frees space because a row of the subscriptions in `mask` does not fit: that of an ended subscription, or else that of
+    /// one which it stops. Returns the mask of the latter.
+    pub(super) fn free_space(&mut self, storage: &mut dyn Storage, mask: u64) -> Result<u64, StorageError> {
+        if self.is_scanning() {
+            return self.scan_slice(storage).map(|()| 0);
+        }
+        self.abandon_subscription(storage, mask).map(Slot::mask)
+    }
+
     /// Stops one subscription because a row of those in `mask` does not fit, and returns its slot.
-    pub(super) fn abandon_subscription(&mut self, storage: &mut dyn Storage, mask: u64) -> Result<Slot, StorageError> {
+    fn abandon_subscription(&mut self, storage: &mut dyn Storage, mask: u64) -> Result<Slot, StorageError> {
         let slot = self.select_abandoned_slot(storage, mask)?;
         self.stop_subscription(storage, slot).map(|()| slot)
     }

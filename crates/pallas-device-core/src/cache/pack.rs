@@ -152,9 +152,9 @@ impl Pack {
         groups.map(|(_, records)| records).sum::<RecordSet>() & self.live_records
     }
 
-    /// Returns the union of the masks of the live records.
-    pub fn get_subscription_mask(&self) -> u64 {
-        let groups = self.groups.iter().filter(|&(_, records)| records & self.live_records != 0);
+    /// Returns the union of the masks of `records`.
+    pub fn find_subscription_mask(&self, records: RecordSet) -> u64 {
+        let groups = self.groups.iter().filter(|&(_, members)| members & records != 0);
         groups.fold(0, |union, (mask, _)| union | mask)
     }
 
@@ -229,4 +229,41 @@ fn encode_row(value: &impl Serialize) -> Vec<u8> {
 fn decode_row<T: DeserializeOwned>(row: &[u8]) -> Result<T, DecodeError> {
     let plain = decompress(FORMAT.decode(row)?, MAX_DECODED_BYTES).map_err(|error| FORMAT.report_corruption(error))?;
     postcard::from_bytes(&plain).map_err(|error| FORMAT.report_corruption(error))
+}
+
+#[cfg(test)]
+mod tests {
+    use pallas_wire::index::TextMatching;
+
+    use super::*;
+    use crate::cache::{CachedState, Snapshot};
+
+    /// The header and the body of version 1, without their compression.
+    const GOLDEN_ROWS: [&[u8]; 2] = [
+        b"\x01c\x02ab\x02\x01\x02\x02\x01\x01\x03\x02\0\x07\x09\x02\x01\x01c\x01n\x02\x04\x03x\x03y\x02\x02\x04\x02\x01\0",
+        b"\x02\0\0\x02\x09{\"n\":\"y\"}\x01\x05\x07\x02\0\0\0\0\0\0\0\0\0\0\x01\0\0\
+          \0\0\x02\x09{\"n\":\"x\"}\x01\x05\x07\x02\0\0\0\0\0\0\0\0\0\0\x03\0\0",
+    ];
+
+    #[test]
+    fn a_pack_keeps_its_encoding() {
+        let entries = [("a", r#"{"n":"y"}"#, 1), ("b", r#"{"n":"x"}"#, 3)].map(|(id, value, subscription_mask)| {
+            let key = RecordKey { collection: "c".into(), id: id.into() };
+            let state = CachedState::Present { value: value.into(), version: Some(WritePosition(5)) };
+            let snapshot = Snapshot { position: WritePosition(7), outbox_end_index: 2 };
+            CacheEntry { subscription_mask, ..CacheEntry::new(key, state, snapshot) }
+        });
+        let definition = IndexDefinition { collection: "c".into(), field: "n".into(), text: TextMatching::Exact };
+        let (mut pack, body) = Pack::new(&entries, std::slice::from_ref(&definition));
+        // Another version of zstd may compress to another size.
+        pack.body_bytes = 9;
+        let header = pack.encode_header();
+
+        let rows = [&header, &body].map(|row| decompress(FORMAT.decode(row).unwrap(), MAX_DECODED_BYTES).unwrap());
+        assert_eq!(rows, GOLDEN_ROWS);
+        let decoded = Pack::decode_header(&header).unwrap();
+        assert_eq!(decoded.decode_body(&body).unwrap(), entries);
+        let rows = decoded.scan_rows(Some(&definition), &(Bound::Unbounded, Bound::Unbounded));
+        assert_eq!(rows.map(|(_, id)| id).collect_vec(), [b"b", b"a"]);
+    }
 }

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use itertools::Itertools;
 use pallas_codec::entry::{RecordKey, WritePosition};
 use pallas_model::record::parse_index_definition;
-use pallas_wire::collection::{INDEX_COLLECTION, is_reserved_collection};
+use pallas_wire::collection::INDEX_COLLECTION;
 use pallas_wire::index::IndexDefinition;
 
 use super::pack::{Pack, RecordSet, iter_indexes};
@@ -42,8 +42,8 @@ struct LooseCollection {
 
 impl LooseRows {
     pub fn insert_entry(&mut self, entry: &CacheEntry) {
-        // A role may read a part of a reserved collection, but a pack is readable as a whole or not at all.
-        if entry.get_value_size() <= MAX_PACKED_VALUE_BYTES && !is_reserved_collection(&entry.key.collection) {
+        // Every new pack reads the index definitions.
+        if entry.get_value_size() <= MAX_PACKED_VALUE_BYTES && entry.key.collection != INDEX_COLLECTION {
             let rows = self.by_collection.entry(entry.key.collection.clone()).or_default();
             rows.byte_count += entry.get_value_size();
             rows.byte_count -= rows.value_sizes.insert(entry.key.id.clone(), entry.get_value_size()).unwrap_or(0);
@@ -138,6 +138,15 @@ impl Cache {
     ) -> Result<Option<CacheEntry>, StorageError> {
         let Some((id, index)) = self.packs.find_record(key) else { return Ok(None) };
         Ok(self.load_live_entries(storage, id, 1 << index)?.pop())
+    }
+
+    /// Returns the slots of the subscriptions that hold the record under `key`. It decodes no pack.
+    pub fn find_subscription_mask(&mut self, storage: &mut dyn Storage, key: &RecordKey) -> Result<u64, StorageError> {
+        let mask = match self.packs.find_record(key) {
+            Some((id, index)) => self.packs.get_pack(id).map(|pack| pack.find_subscription_mask(1 << index)),
+            None => self.load_loose_entry(storage, &self.compute_row_key(key))?.map(|entry| entry.subscription_mask),
+        };
+        Ok(mask.unwrap_or(0) & self.get_active_mask())
     }
 
     /// Returns the entries of those of `records` that are live in pack `id`. A corrupt pack restarts all subscriptions.
@@ -346,7 +355,8 @@ impl Cache {
 
     /// Stops the subscriptions that hold a record of pack `id`, which deletes the pack.
     fn abandon_pack(&mut self, storage: &mut dyn Storage, id: PackId) -> Result<(), StorageError> {
-        let mask = self.packs.get_pack(id).map_or(0, Pack::get_subscription_mask) & self.get_active_mask();
+        let mask = self.packs.get_pack(id).map_or(0, |pack| pack.find_subscription_mask(pack.live_records))
+            & self.get_active_mask();
         let mut slots = (0..Slot::COUNT).map(Slot).filter(|slot| slot.is_in_mask(mask));
         slots.try_for_each(|slot| self.stop_subscription(storage, slot))?;
         while self.release_next_pack(storage, &mut WorkBudget::create_unlimited())? {}

@@ -36,6 +36,11 @@ impl RowIndex {
         self.visit_rows(entry, |rows, row| _ = rows.insert(row));
     }
 
+    /// Adds a record that no index selects.
+    pub fn insert_key(&mut self, key: &RecordKey) {
+        self.by_collection.entry(key.collection.clone()).or_default().insert(create_id_row(key.id.clone()));
+    }
+
     pub fn remove_entry(&mut self, entry: &CacheEntry) {
         self.visit_rows(entry, |rows, row| _ = rows.remove(&row));
     }

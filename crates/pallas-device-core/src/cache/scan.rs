@@ -2,6 +2,8 @@
 //! subscriptions evictable.
 
 use itertools::Itertools;
+use pallas_codec::entry::RecordKey;
+use pallas_wire::collection::CHUNK_COLLECTION;
 
 use super::format::load_entry_row;
 use super::row_index::RowIndex;
@@ -53,6 +55,11 @@ impl Cache {
         Ok(!is_building(self))
     }
 
+    pub(super) fn scan_slice(&mut self, storage: &mut dyn Storage) -> Result<(), StorageError> {
+        let mut budget = WorkBudget::create_slice(storage);
+        self.continue_scan(storage, &mut budget)
+    }
+
     pub fn continue_scan(&mut self, storage: &mut dyn Storage, budget: &mut WorkBudget) -> Result<(), StorageError> {
         while let Some(scan) = self.scan.as_ref().filter(|_| !budget.is_spent()) {
             let builds_index = scan.builds_index;
@@ -85,7 +92,7 @@ impl Cache {
         if !self.release_next_pack(storage, budget)?
             && let Some(scan) = self.scan.take()
         {
-            let masks = self.packs.iter_packs().map(|(_, pack)| pack.get_subscription_mask());
+            let masks = self.packs.iter_packs().map(|(_, pack)| pack.find_subscription_mask(pack.live_records));
             self.stored_mask = masks.fold(scan.stored_mask, |union, mask| union | mask);
         }
         Ok(())
@@ -98,6 +105,12 @@ impl Cache {
         builds_index: bool,
         budget: &mut WorkBudget,
     ) -> Result<(), StorageError> {
+        // Reading the held chunks would take most of the scan's time.
+        if let Some(id) = self.held_chunks.ids.get(row_key) {
+            let key = RecordKey { collection: CHUNK_COLLECTION.into(), id: id.clone() };
+            self.row_index.iter_mut().filter(|_| builds_index).for_each(|row_index| row_index.insert_key(&key));
+            return Ok(());
+        }
         // Unlike `load_row_entry`, this keeps the bits of ended subscriptions.
         let entry = match load_entry_row(storage, Table::Subscribed, row_key)? {
             None => self.load_row_entry(storage, row_key)?,

@@ -1,6 +1,7 @@
 //! One subscription: which records it selects, and how far it has got.
 
 use pallas_codec::entry::WritePosition;
+use pallas_wire::collection::ATTACHMENT_COLLECTION;
 use pallas_wire::compatibility::Release;
 use pallas_wire::index::IndexCursor;
 use pallas_wire::query::Selection;
@@ -115,6 +116,20 @@ impl Subscription {
         Self { name, selection, progress: None, error: None, load_id, overflow: Overflow::default() }
     }
 
+    /// Returns `None` for an index subscription that has not started.
+    pub fn get_collection(&self) -> Option<&str> {
+        match &self.selection {
+            Selection::Prefix { collection, .. } => Some(collection),
+            Selection::Index { .. } => Some(self.progress.as_ref()?.selector.collection()),
+        }
+    }
+
+    /// A descriptor also disappears and returns with its record, which no update reports. Such a subscription therefore
+    /// only keeps copies, and vouches for no position of theirs and for no absence.
+    pub fn has_descriptors(&self) -> bool {
+        self.get_collection() == Some(ATTACHMENT_COLLECTION)
+    }
+
     pub fn reset_progress(&mut self) {
         *self = Self::new(self.name.clone(), self.selection.clone(), self.load_id + 1);
     }
@@ -171,7 +186,9 @@ impl Subscription {
     /// Adds what the subscription knows to an older `entry`. A record that it holds was current at its snapshot. Any other
     /// was outside its selection, which proves it missing only under a prefix.
     pub fn infer_state(&self, slot: Slot, entry: &mut CacheEntry) {
-        let Some((selector, mut snapshot)) = self.get_complete_state() else { return };
+        let Some((selector, mut snapshot)) = self.get_complete_state().filter(|_| !self.has_descriptors()) else {
+            return;
+        };
         if entry.snapshot.position >= snapshot.position {
             // The subscription would hold a newer record if it existed.
             if entry.state == CachedState::Unknown && selector.covers_key(&entry.key) {

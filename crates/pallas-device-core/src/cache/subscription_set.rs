@@ -1,10 +1,10 @@
 //! Adding, removing, storing and updating the subscriptions of a cache.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use pallas_codec::entry::{LogEntry, Operation, RecordKey, WritePosition};
 use pallas_model::record::{parse_index_definition, validate_collection};
-use pallas_wire::collection::{INDEX_COLLECTION, is_reserved_collection};
+use pallas_wire::collection::{ATTACHMENT_COLLECTION, INDEX_COLLECTION, is_reserved_collection};
 use pallas_wire::query::Selection;
 
 use super::format::load_progress_row;
@@ -12,7 +12,6 @@ use super::subscription::{Phase, Progress, TEXT_MATCHING_RELEASE};
 use super::{Cache, CacheEntry, CachedState, RecordWrite, Selector, Slot, Snapshot, Subscription};
 use crate::rows::{load_row, store_row};
 use crate::storage::{Storage, StorageError, Table};
-use crate::work_budget::WorkBudget;
 use crate::{ClientError, SubscriptionStatus};
 
 const SELECTIONS_KEY: &[u8] = b"subscriptions";
@@ -24,7 +23,8 @@ impl Cache {
     pub fn list_subscriptions(&self, get_age: impl Fn(Slot) -> Option<std::time::Duration>) -> Vec<SubscriptionStatus> {
         let definitions =
             self.find_slot(INDEX_COLLECTION).and_then(|slot| self.subscriptions[&slot].get_complete_state());
-        let subscriptions = self.subscriptions.iter().filter(|(_, subscription)| subscription.name != INDEX_COLLECTION);
+        let subscriptions =
+            self.subscriptions.iter().filter(|(_, subscription)| !is_reserved_collection(&subscription.name));
         subscriptions
             .map(|(&slot, Subscription { name, selection, error, .. })| {
                 let state = definitions.and(self.subscriptions[&slot].get_complete_state());
@@ -35,6 +35,7 @@ impl Cache {
                     position,
                     age,
                     error: error.clone(),
+                    attachments: None,
                 }
             })
             .collect()
@@ -55,13 +56,47 @@ impl Cache {
             self.replace_subscription(storage, INDEX_COLLECTION, Some(definitions))?;
         }
         self.replace_subscription(storage, name, selection)?;
+        self.store_selections(storage)?;
+        Ok(names.into_iter().filter_map(|name| self.find_slot(name)).collect())
+    }
+
+    /// Follows the descriptors of the attachments of `collections`, and unless `keeps_others` of no others.
+    pub fn set_descriptor_subscriptions(
+        &mut self,
+        storage: &mut dyn Storage,
+        collections: &BTreeSet<String>,
+        keeps_others: bool,
+    ) -> Result<(), StorageError> {
+        let mut changes = BTreeMap::new();
+        let subscriptions = self.subscriptions.values().filter(|other| other.has_descriptors() && !keeps_others);
+        changes.extend(subscriptions.map(|subscription| (subscription.name.clone(), None)));
+        for collection in collections {
+            let selection =
+                Selection::Prefix { collection: ATTACHMENT_COLLECTION.into(), prefix: format!("{collection}\0") };
+            changes.insert(create_descriptor_name(collection), Some(selection));
+        }
+        let has_free_slot = self.subscriptions.len() < usize::from(Slot::COUNT);
+        changes.retain(|name, selection| selection.is_none() || self.find_slot(name).is_none() && has_free_slot);
+        for (name, selection) in changes {
+            // Without a free slot, the attachments of that collection stay incomplete.
+            _ = ClientError::split_storage_error(self.replace_subscription(storage, &name, selection))?;
+            _ = ClientError::split_storage_error(self.store_selections(storage))?;
+        }
+        Ok(())
+    }
+
+    pub fn find_descriptor_subscription(&self, collection: &str) -> Option<&Subscription> {
+        Some(&self.subscriptions[&self.find_slot(&create_descriptor_name(collection))?])
+    }
+
+    /// The index definitions are removed with the last other subscription.
+    fn store_selections(&mut self, storage: &mut dyn Storage) -> Result<(), ClientError> {
         if self.subscriptions.len() == 1 {
             self.replace_subscription(storage, INDEX_COLLECTION, None)?;
         }
         let selections =
             self.subscriptions.iter().map(|(slot, subscription)| (slot, &subscription.name, &subscription.selection));
-        store_row(storage, Table::ClientState, SELECTIONS_KEY, &Vec::from_iter(selections))?;
-        Ok(names.into_iter().filter_map(|name| self.find_slot(name)).collect())
+        Ok(store_row(storage, Table::ClientState, SELECTIONS_KEY, &Vec::from_iter(selections))?)
     }
 
     /// Looks up the index of `selection`, in the entry as `update_definition` leaves it.
@@ -134,7 +169,8 @@ impl Cache {
 
     /// Returns the newest snapshot at which a subscription holds all records of `selector`.
     pub fn find_covering_snapshot(&self, selector: &Selector) -> Option<Snapshot> {
-        let states = self.subscriptions.values().filter_map(Subscription::get_complete_state);
+        let subscriptions = self.subscriptions.values().filter(|subscription| !subscription.has_descriptors());
+        let states = subscriptions.filter_map(Subscription::get_complete_state);
         let snapshots = states.filter(|(own, _)| own.covers_selector(selector)).map(|(_, snapshot)| snapshot);
         snapshots.max_by_key(|snapshot| snapshot.position)
     }
@@ -178,6 +214,9 @@ impl Cache {
                 return Ok(true);
             }
             self.release_entries(storage, slot)?;
+            if self.is_scanning() {
+                return Ok(false);
+            }
         }
         let can_start = self.clear_slot_bits(storage, slot)?;
         self.get_subscription_mut(slot).progress = can_start.then_some(Progress {
@@ -200,7 +239,7 @@ impl Cache {
         if is_current || self.store_row(storage, Table::Subscribed, &[slot.0], &progress, true)? {
             return Ok(());
         }
-        self.abandon_subscription(storage, slot.mask())?;
+        self.free_space(storage, slot.mask())?;
         self.store_progress(storage, slot, has_updates)
     }
 
@@ -272,7 +311,7 @@ impl Cache {
         Ok(())
     }
 
-    /// Resets a subscription. The scan makes its records evictable, in later transactions if there are many.
+    /// Resets a subscription, and keeps what only it has known.
     fn end_subscription(&mut self, storage: &mut dyn Storage, slot: Slot) -> Result<(), StorageError> {
         let state = self.subscriptions[&slot].get_complete_state();
         if let Some(selector) =
@@ -280,8 +319,7 @@ impl Cache {
         {
             self.store_inferred_states(storage, &selector)?;
         }
-        let budget = WorkBudget::create_slice(storage);
-        self.start_release(storage, slot, budget)
+        self.release_entries(storage, slot)
     }
 
     /// Makes a subscription hold the cached records that are newer than its first page, at `position`.
@@ -301,18 +339,9 @@ impl Cache {
         Ok(())
     }
 
-    /// Resets a subscription, and makes the entries that no other one holds evictable. Shared rows stay as they are,
-    /// because one transaction may lack the space to rewrite them.
+    /// Resets a subscription. The scan makes the entries that no other one holds evictable, in later transactions if there
+    /// are many. Shared rows stay as they are, because one transaction may lack the space to rewrite them.
     pub fn release_entries(&mut self, storage: &mut dyn Storage, slot: Slot) -> Result<(), StorageError> {
-        self.start_release(storage, slot, WorkBudget::create_unlimited())
-    }
-
-    fn start_release(
-        &mut self,
-        storage: &mut dyn Storage,
-        slot: Slot,
-        mut budget: WorkBudget,
-    ) -> Result<(), StorageError> {
         self.get_subscription_mut(slot).reset_progress();
         storage.mark_superseding_change();
         storage.delete(Table::Subscribed, &[slot.0])?;
@@ -320,13 +349,17 @@ impl Cache {
             return Ok(());
         }
         self.start_scan(false);
-        self.continue_scan(storage, &mut budget)
+        self.scan_slice(storage)
     }
 }
 
 /// Unlike the phase in memory, the stored one does not count the page that is being stored.
 pub(super) fn has_stored_all_pages(storage: &dyn Storage, slot: Slot) -> Result<bool, StorageError> {
     Ok(load_progress_row(storage, &[slot.0])?.is_some_and(|stored| stored.phase.is_complete()))
+}
+
+fn create_descriptor_name(collection: &str) -> String {
+    format!("{ATTACHMENT_COLLECTION}/{collection}")
 }
 
 fn validate_subscription(name: &str, selection: Option<&Selection>) -> Result<(), ClientError> {

@@ -2,7 +2,7 @@
 
 use pallas_codec::entry::RecordKey;
 use pallas_codec::hash::Hash;
-use pallas_wire::collection::INDEX_COLLECTION;
+use pallas_wire::collection::{ATTACHMENT_COLLECTION, INDEX_COLLECTION};
 
 use super::format::{FORMAT, load_entry_row};
 use super::{Cache, CacheEntry, Slot};
@@ -107,8 +107,10 @@ impl Cache {
                 }
                 break;
             }
-            entry.subscription_mask &= !self.abandon_subscription(storage, entry.subscription_mask)?.mask();
+            entry.subscription_mask &= !self.free_space(storage, entry.subscription_mask)?;
         }
+        let is_descriptor = entry.key.collection == ATTACHMENT_COLLECTION;
+        self.holding_change_count += u64::from(is_descriptor || entry.subscription_mask != previous.subscription_mask);
         let is_changed = entry.state != previous.state || entry.subscription_mask != requested_mask || was_packed;
         if let Some(row_index) = self.row_index.as_mut().filter(|_| is_changed) {
             row_index.remove_entry(previous);
@@ -200,7 +202,9 @@ impl Cache {
                 Err(StorageError::Full) if !may_evict || !storage.may_fit_after_eviction(table, row_key, &encoded) => {
                     return Ok(false);
                 }
-                Err(StorageError::Full) if self.evict_entries(storage, row_key, sample_count)? => sample_count *= 2,
+                Err(StorageError::Full) if self.evict_entries(storage, table, row_key, sample_count)? => {
+                    sample_count *= 2
+                }
                 Err(StorageError::Full) => return Ok(false),
                 result => return result.map(|()| true),
             }
@@ -283,20 +287,27 @@ impl Cache {
     }
 
     /// Approximates LRU without an index in memory: the rows after a hash are a random sample. Spares `start_key`, and
-    /// returns false if there is no other row.
+    /// returns false if there is no other row. A held chunk goes last, and only for a row of [`Table::Subscribed`].
     fn evict_entries(
         &mut self,
         storage: &mut dyn Storage,
+        table: Table,
         start_key: &[u8],
         sample_count: usize,
     ) -> Result<bool, StorageError> {
-        let mut row_keys = storage.list_keys(Table::Cache, start_key, sample_count)?;
-        if row_keys.len() < sample_count {
-            let first_keys = storage.list_keys(Table::Cache, &[], sample_count - row_keys.len())?;
+        let key_count = sample_count + self.held_chunks.ids.len();
+        let mut row_keys = storage.list_keys(Table::Cache, start_key, key_count)?;
+        if row_keys.len() < key_count {
+            let first_keys = storage.list_keys(Table::Cache, &[], key_count - row_keys.len())?;
             row_keys.extend(first_keys.into_iter().filter(|row_key| &row_key[..] < start_key));
         }
+        let (held_keys, mut row_keys): (Vec<_>, Vec<_>) = (row_keys.into_iter().filter(|row_key| row_key != start_key))
+            .partition(|row_key| self.held_chunks.ids.contains_key(&row_key[..]));
+        if row_keys.is_empty() && table == Table::Subscribed {
+            (row_keys, self.holding_change_count) = (held_keys, self.holding_change_count + 1);
+        }
         let mut sample = Vec::new();
-        for row_key in row_keys.into_iter().filter(|row_key| row_key != start_key) {
+        for row_key in row_keys.into_iter().take(sample_count) {
             sample.push((load_entry_row(storage, Table::Cache, &row_key)?, row_key));
         }
         // An index definition goes last, because no cached record can be found by its index without it.
@@ -304,12 +315,17 @@ impl Cache {
         sample.sort_by_key(|(entry, _)| entry.as_ref().map(get_priority));
         let eviction_count = sample.len().div_ceil(2);
         sample.truncate(eviction_count);
-        self.delete_rows(
-            storage,
-            Table::Cache,
-            sample.iter().map(|(entry, row_key)| (row_key.clone(), entry.as_ref())),
-        )?;
-        for (entry, _) in sample {
+        self.evict_rows(storage, sample).map(|()| eviction_count > 0)
+    }
+
+    /// Each of `rows` is the entry of a row of [`Table::Cache`], unless that is corrupt, and its key.
+    pub(super) fn evict_rows(
+        &mut self,
+        storage: &mut dyn Storage,
+        rows: Vec<(Option<CacheEntry>, Vec<u8>)>,
+    ) -> Result<(), StorageError> {
+        self.delete_rows(storage, Table::Cache, rows.iter().map(|(entry, row_key)| (row_key.clone(), entry.as_ref())))?;
+        for (entry, _) in rows {
             // No later answer is compared with this row, so it must not return.
             storage.mark_superseding_change();
             if let Some(mut entry) = entry {
@@ -318,6 +334,6 @@ impl Cache {
                 self.evictions.record_eviction(&entry);
             }
         }
-        Ok(eviction_count > 0)
+        Ok(())
     }
 }

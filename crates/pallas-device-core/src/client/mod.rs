@@ -7,6 +7,7 @@ mod deletions;
 mod erasure;
 mod following;
 mod gaps;
+mod held_attachments;
 mod hidden_attachments;
 mod legacy_server;
 mod missing_writes;
@@ -45,6 +46,7 @@ use self::ages::SubscriptionAges;
 use self::app_reads::AppRead;
 use self::erasure::ErasurePoll;
 use self::following::Following;
+use self::held_attachments::HeldAttachments;
 use self::legacy_server::LegacyServer;
 use self::missing_writes::MissingWrites;
 pub(crate) use self::observation::Observation;
@@ -87,6 +89,7 @@ pub struct Client {
     app_reads: BTreeMap<ReadId, AppRead>,
     subscriptions: Subscriptions,
     snapshots: Snapshots,
+    held_attachments: HeldAttachments,
     subscription_reads: Vec<SubscriptionRead>,
     following: Following,
     pub(crate) ages: SubscriptionAges,
@@ -135,6 +138,7 @@ impl Client {
             app_reads: BTreeMap::new(),
             subscriptions: Subscriptions::default(),
             snapshots: Snapshots::default(),
+            held_attachments: HeldAttachments::load(storage)?,
             subscription_reads: Vec::new(),
             following: Following::default(),
             ages: SubscriptionAges::load(storage)?,
@@ -153,7 +157,9 @@ impl Client {
     }
 
     pub fn list_subscriptions(&self) -> Vec<SubscriptionStatus> {
-        self.cache.list_subscriptions(|slot| self.ages.get_age(slot))
+        let mut statuses = self.cache.list_subscriptions(|slot| self.ages.get_age(slot));
+        statuses.iter_mut().for_each(|status| status.attachments = self.held_attachments.get_status(&status.name));
+        statuses
     }
 
     /// See [`crate::Device::get_branch_history`].

@@ -8,7 +8,7 @@ use super::Client;
 use super::view::PageQuery;
 use crate::storage::{Storage, StorageError};
 use crate::work_budget::WorkBudget;
-use crate::{ClientError, Read, ReadId};
+use crate::{ClientError, Event, Read, ReadId};
 
 impl Client {
     pub fn start_read(
@@ -21,6 +21,10 @@ impl Client {
             *limit = self.cache.get_max_page_items().min(*limit);
         }
         let read_id = self.reads.allocate_id();
+        if let Some(output) = self.find_cached_chunk(storage, &read)? {
+            self.events.push_back(Event::ReadFinished { read_id, result: Ok(output) });
+            return Ok(read_id);
+        }
         // While other reads wait, the transaction's one slice is theirs.
         let mut budget = if self.unprepared_reads.is_empty() {
             WorkBudget::create_slice(storage)

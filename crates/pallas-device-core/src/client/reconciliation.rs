@@ -133,6 +133,9 @@ impl Client {
         if entry.state == CachedState::Missing && has_existed && !was_deleted {
             self.record_deletion(storage, &entry)?;
         }
+        if was_deleted && entry.state.value().is_some() {
+            self.record_recreation(&entry);
+        }
         self.apply_known_deletion(storage, &entry)?;
         let is_known = predicted.state != CachedState::Unknown;
         if is_known && predicted.state.value() == entry.state.value() {

@@ -104,12 +104,17 @@ impl Client {
         if self.access.check(|access| access.can_get_key(key)).is_err() {
             return Ok(0);
         }
+        let mut was_deleted = false;
         let entry = self.cache.update_entry(storage, key, |entry| {
+            was_deleted = entry.is_deleted;
             let put_position =
                 write.find_replacement_position().filter(|&position| position > entry.marks.deleted_position);
             entry.marks.version = entry.marks.version.max(put_position.unwrap_or_default());
             entry.overlay_writes(std::slice::from_ref(write));
         })?;
+        if was_deleted && entry.state.value().is_some() {
+            self.record_recreation(&entry);
+        }
         self.remove_outdated_deletion(storage, &entry)?;
         self.apply_own_deletion(storage, key, write)?;
         self.apply_known_deletion(storage, &entry)?;

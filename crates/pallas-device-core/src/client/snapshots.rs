@@ -15,7 +15,7 @@ use pallas_wire::time::Instant;
 use super::Client;
 use super::reads::{Purpose, SentRead};
 use crate::block_jobs::BlockJob;
-use crate::cache::Slot;
+use crate::cache::{Slot, Subscription};
 use crate::storage::{Storage, StorageError};
 use crate::subscriptions::Download;
 use crate::work_budget::WorkBudget;
@@ -40,13 +40,29 @@ impl Client {
     /// Returns the read that delivers the first slice of `query` for the subscription in `slot`.
     pub(super) fn request_slice(&mut self, slot: Slot, query: SnapshotQuery) -> ReadId {
         self.end_obsolete_downloads();
-        if let Some((&read_id, _)) = self.snapshots.downloads.iter().find(|(_, download)| download.slot == slot) {
+        if let Some((&read_id, _)) =
+            self.snapshots.downloads.iter().find(|(_, download)| download.get_slot() == Some(slot))
+        {
             return read_id;
         }
+        self.start_download(Some(slot), query)
+    }
+
+    /// Without the `slot` of a subscription, the records are only stored.
+    pub(super) fn start_download(&mut self, slot: Option<Slot>, query: SnapshotQuery) -> ReadId {
         let read_id = self.send_read(Query::Snapshot(query.clone().into()), Purpose::Subscription);
-        let (load_id, position) = (self.cache.subscriptions[&slot].load_id, self.get_saved_position());
-        self.snapshots.downloads.insert(read_id, Download::new(read_id, slot, load_id, query, position));
+        let load = slot.map(|slot| (slot, self.cache.subscriptions[&slot].load_id));
+        self.snapshots.downloads.insert(read_id, Download::new(read_id, load, query, self.get_saved_position()));
         read_id
+    }
+
+    pub(super) fn is_downloading(&self, read_id: ReadId) -> bool {
+        self.snapshots.downloads.contains_key(&read_id)
+    }
+
+    pub(super) fn cancel_download(&mut self, read_id: ReadId) {
+        self.snapshots.downloads.entry(read_id).and_modify(Download::finish);
+        self.end_obsolete_downloads();
     }
 
     pub(super) fn handle_snapshot_reply(
@@ -103,7 +119,7 @@ impl Client {
         self.decode_pages(now);
         let Snapshots { downloads, last_read_id, .. } = &self.snapshots;
         let due_ids = downloads.iter().filter(|&(&read_id, download)| {
-            download.count_slices() > 0 && self.subscriptions.is_awaiting(download.slot, read_id)
+            download.count_slices() > 0 && self.subscriptions.is_awaiting(download, read_id)
         });
         let due_id = due_ids.map(|(&read_id, _)| read_id).min_by_key(|read_id| read_id <= last_read_id);
         if let Some(read_id) = due_id {
@@ -126,7 +142,7 @@ impl Client {
         let Snapshots { downloads, decoding_deadline, job, .. } = &mut self.snapshots;
         decoding_deadline.take_if(|deadline| *deadline <= now);
         // A download that waits for fetches or for space must not stop the others.
-        let awaited = downloads.iter().filter(|&(&id, download)| self.subscriptions.is_awaiting(download.slot, id));
+        let awaited = downloads.iter().filter(|&(&id, download)| self.subscriptions.is_awaiting(download, id));
         let waiting_count: usize = awaited.map(|(_, download)| download.count_slices()).sum();
         for download in downloads.values_mut().filter(|download| download.count_slices() <= MAX_WAITING_SLICES) {
             let Some(encoded) = download.get_encoded_page() else { continue };
@@ -150,7 +166,13 @@ impl Client {
             .and_then(|answer| self.observe_answer(storage, &sent, ReadAnswer { answer, is_confirmed: true }));
         let observation = ClientError::split_storage_error(observation)?;
         let is_usable = matches!(observation, Ok(Some(_)));
-        let is_stored = self.handle_subscription_answer(now, storage, read_id, &sent.query, observation)?;
+        let is_stored = match (self.snapshots.downloads[&read_id].get_slot(), observation) {
+            (Some(_), observation) => {
+                self.handle_subscription_answer(now, storage, read_id, &sent.query, observation)?
+            }
+            (None, Ok(Some(observation))) => self.store_states(storage, &observation).map(|()| true)?,
+            (None, _) => false,
+        };
         let downloads = &mut self.snapshots.downloads;
         let download = downloads.get_mut(&read_id).expect("storing a slice ends no download");
         match (is_usable, is_stored) {
@@ -175,16 +197,17 @@ impl Client {
             if reads.find_sent_read(read_id).is_none() {
                 return false;
             }
-            let is_needed = cache.subscriptions.get(&download.slot).is_some_and(|subscription| {
-                subscription.load_id == download.load_id
-                    && subscription.get_cursor() == (download.query.since, download.query.after.clone())
+            let is_needed = download.load.is_none_or(|(slot, load_id)| {
+                let subscription =
+                    cache.subscriptions.get(&slot).filter(|subscription| subscription.load_id == load_id);
+                subscription.map(Subscription::get_cursor) == Some((download.query.since, download.query.after.clone()))
             });
             if is_needed && !download.is_finished() {
                 return true;
             }
             download.finish();
             reads.remove_sent_read(read_id);
-            self.subscriptions.cancel_read(download.slot, read_id);
+            self.subscriptions.cancel_read(read_id);
             session.iter_mut().for_each(|session| {
                 session.requests.extend(download.take_receipt().map(ClientRequest::SnapshotReceipt))
             });

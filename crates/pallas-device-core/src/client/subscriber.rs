@@ -18,10 +18,12 @@ impl Client {
         now: Instant,
         storage: &mut dyn Storage,
     ) -> Result<Option<Instant>, StorageError> {
+        self.follow_descriptors(storage)?;
         let poll_time = self.send_subscription_reads(now, storage)?;
         let download_time = self.continue_downloads(now, storage)?;
+        let attachment_time = self.update_held_attachments(now, storage)?;
         self.send_snapshot_receipts();
-        Ok(poll_time.into_iter().chain(download_time).min())
+        Ok([poll_time, download_time, attachment_time].into_iter().flatten().min())
     }
 
     fn send_subscription_reads(

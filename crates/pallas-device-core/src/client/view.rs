@@ -157,6 +157,9 @@ impl Client {
         fetched: &FetchedEntries,
     ) -> Result<CacheEntry, StorageError> {
         let mut entry = self.cache.load_entry(storage, key)?;
+        if fetched.is_empty() && self.is_unused_descriptor(storage, &entry)? {
+            entry.forget_state();
+        }
         match fetched.get(key) {
             Some(fetched) if entry.state == CachedState::Unknown => entry.adopt_state(fetched),
             Some(fetched) => entry.adopt_newer_state(fetched),

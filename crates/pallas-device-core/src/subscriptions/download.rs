@@ -16,8 +16,8 @@ const MAX_ATTEMPT_COUNT: u32 = 16;
 
 #[derive(Debug)]
 pub(crate) struct Download {
-    pub slot: Slot,
-    pub load_id: u64,
+    /// The slot and load id of its subscription. `None` for the chunks of an attachment.
+    pub load: Option<(Slot, u64)>,
     /// Its `after` is that of the next slice.
     pub query: SnapshotQuery,
     /// No further slice has a lower position.
@@ -34,12 +34,11 @@ pub(crate) struct Download {
 }
 
 impl Download {
-    pub fn new(read_id: ReadId, slot: Slot, load_id: u64, query: SnapshotQuery, min_position: WritePosition) -> Self {
+    pub fn new(read_id: ReadId, load: Option<(Slot, u64)>, query: SnapshotQuery, min_position: WritePosition) -> Self {
         let receipt = SnapshotReceipt { read_id: read_id.0, ..SnapshotReceipt::default() };
         let (parts, encoded_page, slices) = Default::default();
         Self {
-            slot,
-            load_id,
+            load,
             query,
             min_position,
             parts,
@@ -49,6 +48,10 @@ impl Download {
             receipt,
             sent_receipt: receipt,
         }
+    }
+
+    pub fn get_slot(&self) -> Option<Slot> {
+        self.load.map(|(slot, _)| slot)
     }
 
     pub fn add_part(&mut self, part: PagePart) {

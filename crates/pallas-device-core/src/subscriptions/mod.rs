@@ -111,13 +111,14 @@ impl Subscriptions {
         self.get_poll(cache, slot).read_id = Some(read_id);
     }
 
-    pub fn is_awaiting(&self, slot: Slot, read_id: ReadId) -> bool {
-        self.polls.get(&slot).is_some_and(|poll| poll.read_id == Some(read_id))
+    /// Returns whether the next slice of `download`, whose read is `read_id`, can be stored now.
+    pub fn is_awaiting(&self, download: &Download, read_id: ReadId) -> bool {
+        download.get_slot().is_none_or(|slot| self.polls.get(&slot).is_some_and(|poll| poll.read_id == Some(read_id)))
     }
 
-    /// Has the subscription in `slot` send a new query if it awaits `read_id`.
-    pub fn cancel_read(&mut self, slot: Slot, read_id: ReadId) {
-        self.polls.entry(slot).and_modify(|poll| _ = poll.read_id.take_if(|awaited_id| *awaited_id == read_id));
+    /// Has the subscription that awaits `read_id` send a new query.
+    pub fn cancel_read(&mut self, read_id: ReadId) {
+        self.polls.values_mut().for_each(|poll| _ = poll.read_id.take_if(|awaited_id| *awaited_id == read_id));
     }
 
     /// Takes note that the snapshot of `read_id` exceeds its limit. It has a `size` if the server has measured all of it.
@@ -207,6 +208,10 @@ impl Subscriptions {
             Ok(selector) => {
                 if context.cache.set_selector(context.storage, slot, selector)? {
                     return Ok(true);
+                }
+                // It starts once the scan has released its earlier records.
+                if context.cache.is_scanning() {
+                    return Ok(false);
                 }
                 ClientError::StorageFull
             }

@@ -148,6 +148,23 @@ fn a_first_search_and_the_end_of_a_subscription_read_the_cache_in_slices() {
 }
 
 #[test]
+fn a_subscription_that_outgrows_the_store_is_released_in_slices() {
+    let mut fixture = create_large_subscriber(6000);
+    fixture.connect();
+    fixture.exchange_messages();
+    let stored_bytes = fixture.storage.sum_value_bytes(Table::Subscribed);
+    fixture.storage.capacity_bytes = Some(stored_bytes);
+    fixture.server.save_change(create_change("new", Put, json!({})));
+
+    fixture.run_round_trip();
+
+    assert_eq!(fixture.client.list_subscriptions()[0].error, Some(crate::ClientError::StorageFull));
+    assert!(fixture.storage.sum_value_bytes(Table::Subscribed) > stored_bytes / 2);
+    measure_transactions(&mut fixture, |_| ());
+    assert!(fixture.storage.sum_value_bytes(Table::Subscribed) < 1000);
+}
+
+#[test]
 fn a_restart_during_the_end_of_a_subscription_frees_its_records() {
     let mut fixture = create_large_subscriber(3000);
     let selection = Selection::Prefix { collection: "visits".into(), prefix: String::new() };

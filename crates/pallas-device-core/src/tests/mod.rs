@@ -9,6 +9,7 @@ mod erasure;
 mod fixture;
 mod following;
 mod full_store;
+mod held_attachments;
 mod packs;
 mod power_loss;
 mod read_marks;

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use pallas_codec::compression::decompress;
 use pallas_codec::entry::Operation::{Delete, Put};
 use pallas_codec::entry::{Outcome, RecordKey, WriteId};
+use pallas_codec::versioned::Format;
 use pallas_wire::client_message::ClientReply;
 use pallas_wire::collection::INDEX_COLLECTION;
 use pallas_wire::index::IndexCondition;
@@ -14,8 +15,9 @@ use rand::Rng;
 use serde_json::{Value, json};
 
 use super::erasure::{announce_erasures, erase_record};
-use super::fixture::{COLLECTION, Fixture, create_change, create_identity};
+use super::fixture::{COLLECTION, Fixture, create_change, create_identity, create_key};
 use super::subscriptions::{list_records, subscribe_to_prefix};
+use crate::cache::{Cache, CacheEntry};
 use crate::storage::{Storage, Table};
 use crate::{Client, ClientError};
 
@@ -119,6 +121,31 @@ fn the_first_search_after_a_restart_reads_only_the_headers_and_its_own_packs() {
         let raw_bytes = RECORD_COUNT * create_card("").to_string().len();
         assert!(fixture.storage.sum_value_bytes(Table::Subscribed) < raw_bytes as u64 / 10);
     }
+}
+
+#[test]
+fn the_rows_of_release_0_4_become_packs() {
+    let mut fixture = create_subscriber(1, true);
+    let cache = Cache::load(&mut fixture.storage, false, &mut fixture.rng).unwrap();
+    let row = fixture.storage.get(Table::Subscribed, &cache.compute_row_key(&create_key(&create_id(0)))).unwrap();
+    let entry: CacheEntry = postcard::from_bytes(&row.unwrap()[1..]).unwrap();
+    for key in (1..1000).map(|number| create_key(&create_id(number))) {
+        let (row_key, row) =
+            (cache.compute_row_key(&key), Format::new("row", 5).encode(&CacheEntry { key, ..entry.clone() }));
+        fixture.storage.put(Table::Subscribed, &row_key, &row).unwrap();
+    }
+    for (_, row) in fixture.storage.entries.iter_mut().filter(|((table, _), _)| *table == Table::Subscribed) {
+        *row = [&[4], &row[1..]].concat().into();
+    }
+    let stored_bytes = fixture.storage.sum_value_bytes(Table::Subscribed);
+
+    fixture.restart();
+    fixture.exchange_messages();
+
+    assert!(fixture.storage.sum_value_bytes(Table::Subscribed) < stored_bytes / 5);
+    fixture.restart();
+    let records = fixture.run_query(create_search("n0", 2000, SortOrder::Ascending));
+    assert_eq!(records.unwrap().as_array().unwrap().len(), 1000);
 }
 
 #[test]

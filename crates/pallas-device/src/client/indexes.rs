@@ -42,18 +42,36 @@ impl Device {
 
     /// Keeps the records of `selection` on the device, across restarts and rebuilds. Repeating a call changes nothing.
     pub async fn subscribe(&self, name: &str, selection: Selection) -> Result<(), ClientError> {
-        self.set_subscription(name.to_owned(), Some(selection)).await
+        self.subscribe_with_attachments(name, selection, 0).await
+    }
+
+    /// As [`Self::subscribe`], and also keeps the newest attachments of those records, up to `attachment_bytes` in all.
+    pub async fn subscribe_with_attachments(
+        &self,
+        name: &str,
+        selection: Selection,
+        attachment_bytes: u64,
+    ) -> Result<(), ClientError> {
+        self.set_subscription(name.to_owned(), Some(selection), attachment_bytes).await
     }
 
     pub async fn unsubscribe(&self, name: &str) -> Result<(), ClientError> {
-        self.set_subscription(name.to_owned(), None).await
+        self.set_subscription(name.to_owned(), None, 0).await
     }
 
     pub async fn list_subscriptions(&self) -> Result<Vec<SubscriptionStatus>, ClientError> {
         self.call_engine(|engine| Ok(engine.machine.list_subscriptions())).await
     }
 
-    async fn set_subscription(&self, name: String, selection: Option<Selection>) -> Result<(), ClientError> {
-        self.call_engine(move |engine| engine.machine.set_subscription(&mut engine.store, &name, selection)).await
+    async fn set_subscription(
+        &self,
+        name: String,
+        selection: Option<Selection>,
+        attachment_bytes: u64,
+    ) -> Result<(), ClientError> {
+        self.call_engine(move |engine| {
+            engine.machine.set_subscription(&mut engine.store, &name, selection, attachment_bytes)
+        })
+        .await
     }
 }

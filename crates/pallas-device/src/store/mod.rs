@@ -37,6 +37,7 @@ pub struct Store {
     committed_bytes: u64,
     /// See [`Quota::released_bytes`].
     released_bytes: u64,
+    held_bytes: u64,
     /// The key of the outbox row that the open transaction has deleted last. Its receipt takes a part of its space.
     released_key: Option<Vec<u8>>,
     next_scrub_time: Instant,
@@ -70,7 +71,15 @@ impl Store {
 
     fn from_log(files: &Rc<StoreFiles>, log: LogStorage<DirectoryDisk>) -> Self {
         let (committed_bytes, next_scrub_time) = (log.table_bytes().iter().sum(), Instant::now());
-        Self { files: files.clone(), log, committed_bytes, released_bytes: 0, released_key: None, next_scrub_time }
+        Self {
+            files: files.clone(),
+            log,
+            committed_bytes,
+            released_bytes: 0,
+            held_bytes: 0,
+            released_key: None,
+            next_scrub_time,
+        }
     }
 
     /// Reads the epoch of a store that cannot be opened, because its repair needs space.
@@ -124,6 +133,7 @@ impl Store {
             cap_bytes: self.files.cap_bytes,
             table_bytes: self.log.table_bytes(),
             released_bytes: self.released_bytes,
+            held_bytes: self.held_bytes,
             written_bytes: self.committed_bytes + self.log.transaction_bytes(),
             free_disk_bytes: self.files.get_free_disk_bytes().saturating_sub(self.log.transaction_bytes()),
         }
@@ -210,6 +220,10 @@ impl Storage for Store {
 
     fn evict_cached_pages(&self) {
         self.log.evict_cached_pages();
+    }
+
+    fn set_held_bytes(&mut self, byte_count: u64) {
+        self.held_bytes = byte_count;
     }
 
     fn has_lost_rows(&self) -> bool {

@@ -19,8 +19,8 @@ const MIN_OUTBOX_BYTES: u64 = 1 << 20;
 /// The share of the cap, in percent, that receipts and idempotency keys keep in a store without unreserved space.
 const HISTORY_PERCENT: u64 = 8;
 
-/// Evictable records may take unreserved space up to this share, also if subscriptions exceed the share of the cache.
-const MIN_CACHE_PERCENT: u64 = 1;
+/// Evictable records and viewed attachments may take unreserved space up to this share, also if subscriptions exceed the share of the cache.
+const MIN_CACHE_PERCENT: u64 = 4;
 
 /// On a full disk, a subscribed record may grow by this much at a time.
 const MAX_EDIT_GROWTH_BYTES: u64 = 512;
@@ -36,6 +36,8 @@ pub struct Quota {
     pub free_disk_bytes: u64,
     /// What the open transaction has freed of the outbox's excess, less the growth of [`Table::Subscribed`] since.
     pub released_bytes: u64,
+    /// See [`Storage::set_held_bytes`](pallas_device_core::storage::Storage::set_held_bytes).
+    pub held_bytes: u64,
 }
 
 impl Quota {
@@ -130,7 +132,8 @@ impl Quota {
             available_bytes = available_bytes.max(self.released_bytes).max(self.get_usage().get_borrowable_bytes());
         }
         if table == Table::Cache {
-            let share_bytes = (self.cap_bytes / 100 * MIN_CACHE_PERCENT).saturating_sub(self.sum_table_bytes(&[table]));
+            let share_bytes = (self.cap_bytes / 100 * MIN_CACHE_PERCENT + self.held_bytes)
+                .saturating_sub(self.sum_table_bytes(&[table]));
             available_bytes = available_bytes.max(share_bytes.min(self.get_available_bytes(Table::Subscribed)));
         }
         // Compaction frees the replaced row, so an edit of a subscribed record is no new data.
@@ -157,10 +160,12 @@ mod tests {
     fn a_large_subscription_leaves_space_for_other_records_and_takes_edits_on_a_full_disk() {
         let mut quota = Quota { free_disk_bytes: 1 << 30, ..Quota::new(16 << 20) };
         quota.table_bytes[Table::Subscribed as usize] = 2 << 20;
-        let has_space = [100, 1000, 200_000].map(|size| quota.has_space_for_row(Table::Cache, 0, size));
+        let has_space = [100, 300_000, 700_000].map(|size| quota.has_space_for_row(Table::Cache, 0, size));
         assert_eq!(has_space, [true, true, false]);
-        quota.table_bytes[Table::Cache as usize] = quota.cap_bytes / 100;
+        quota.table_bytes[Table::Cache as usize] = quota.cap_bytes / 100 * MIN_CACHE_PERCENT;
         assert!(!quota.has_space_for_row(Table::Cache, 0, 100));
+        quota.held_bytes = u64::MAX / 2;
+        assert_eq!([5 << 20, 10 << 20].map(|size| quota.has_space_for_row(Table::Cache, 0, size)), [true, false]);
 
         quota.free_disk_bytes = 3 << 20;
         assert_eq!([90, 0].map(|old_bytes| quota.has_space_for_row(Table::Subscribed, old_bytes, 100)), [true, false]);

@@ -187,7 +187,7 @@ impl Service {
 
     pub fn next_deadline(&self) -> Option<Instant> {
         let deadlines = [self.turns.next_deadline, self.content_turns.next_deadline, self.push.next_deadline];
-        deadlines.into_iter().chain([self.reads.snapshots.next_deadline, self.next_round_time]).flatten().min()
+        deadlines.into_iter().chain([self.reads.snapshots.get_next_deadline(), self.next_round_time]).flatten().min()
     }
 
     /// Returns whether the link is still reserved for the first write of each device, and for reads.

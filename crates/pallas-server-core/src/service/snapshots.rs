@@ -11,7 +11,7 @@ use pallas_codec::block::Dictionary;
 use pallas_codec::entry::WritePosition;
 use pallas_model::execution::snapshot::{SnapshotReader, SnapshotStep};
 use pallas_wire::client_message::{ClientReply, ReadRefusal, ReadRequest};
-use pallas_wire::collection::is_reserved_collection;
+use pallas_wire::collection::{CHUNK_COLLECTION, is_reserved_collection};
 use pallas_wire::identity::Access;
 use pallas_wire::ids::ConnectionId;
 use pallas_wire::query::{Query, Selection};
@@ -29,6 +29,7 @@ const MAX_SNAPSHOTS_PER_CONNECTION: usize = 128;
 const MAX_SLICES_PER_PAGE: usize = 32;
 /// Each job holds a page of about 4 MiB.
 const MAX_JOB_COUNT: usize = 6;
+const MAX_CHUNK_JOB_COUNT: usize = 2;
 /// No page is read while this much waits for the link, where it would only become outdated. Above the second value, only
 /// a snapshot without a waiting page gets another.
 const MAX_WAITING_BYTES: usize = 6 << 20;
@@ -57,6 +58,7 @@ impl std::fmt::Debug for PlanCache {
 #[derive(Clone, Debug)]
 pub struct SnapshotJob {
     id: SnapshotId,
+    has_chunks: bool,
     task: Task,
 }
 
@@ -69,6 +71,7 @@ enum Task {
 #[derive(Clone, Debug)]
 pub struct SnapshotResult {
     id: SnapshotId,
+    has_chunks: bool,
     outcome: Outcome,
 }
 
@@ -96,12 +99,16 @@ impl SnapshotJob {
                 Outcome::Encoded(PagePart::encode_page(page_number, page, &plans.0))
             }
         };
-        Ok(SnapshotResult { id: self.id, outcome })
+        Ok(SnapshotResult { id: self.id, has_chunks: self.has_chunks, outcome })
     }
 
     /// Returns the result of a job that needs a stripe which is not restored yet.
     pub fn create_deferral(&self) -> Box<SnapshotResult> {
-        Box::new(SnapshotResult { id: self.id, outcome: Outcome::Refused(ReadRefusal::Restoring) })
+        Box::new(SnapshotResult {
+            id: self.id,
+            has_chunks: self.has_chunks,
+            outcome: Outcome::Refused(ReadRefusal::Restoring),
+        })
     }
 }
 
@@ -128,8 +135,57 @@ struct RunningTurn {
     byte_count: u64,
 }
 
+/// Records and the chunks of attachments have a queue each, so that neither takes the other's jobs or memory.
+#[derive(Debug)]
+pub struct Snapshots([SnapshotQueue; 2]);
+
+impl Default for Snapshots {
+    fn default() -> Self {
+        Self([false, true].map(|has_chunks| SnapshotQueue { has_chunks, ..SnapshotQueue::default() }))
+    }
+}
+
+impl Snapshots {
+    /// Starts the snapshot that `request` asks for. Its confirmation round has ended (rule T4).
+    pub fn start_snapshot(&mut self, connection: ConnectionId, request: ReadRequest) -> Result<(), ReadRefusal> {
+        let Query::Snapshot(query) = &request.query else { return Ok(()) };
+        let has_chunks =
+            matches!(&query.selection, Selection::Prefix { collection, .. } if collection == CHUNK_COLLECTION);
+        let reader = SnapshotReader::new(*query.clone(), MAX_SLICES_PER_PAGE);
+        self.0[usize::from(has_chunks)].start_snapshot(connection, request, reader)
+    }
+
+    pub fn handle_receipt(&mut self, context: &mut Context, connection: ConnectionId, receipt: SnapshotReceipt) {
+        self.0.iter_mut().for_each(|queue| queue.handle_receipt(context, connection, receipt));
+    }
+
+    pub fn handle_result(&mut self, context: &mut Context, roster: &Roster, result: SnapshotResult) {
+        self.0[usize::from(result.has_chunks)].handle_result(context, roster, result);
+    }
+
+    pub fn remove_connection(&mut self, connection: ConnectionId) {
+        for queue in &mut self.0 {
+            queue.list_ids(connection).into_iter().for_each(|id| queue.remove_snapshot(id));
+        }
+    }
+
+    /// Starts the turns and jobs that are due. `erased_position` is that of the newest marker.
+    pub fn run_due_work(&mut self, context: &mut Context, roster: &Roster, erased_position: WritePosition) {
+        self.0.iter_mut().for_each(|queue| queue.run_due_work(context, roster, erased_position));
+    }
+
+    pub fn cancel_late_turns(&mut self, context: &mut Context) {
+        self.0.iter_mut().for_each(|queue| queue.cancel_late_turns(context));
+    }
+
+    pub fn get_next_deadline(&self) -> Option<Instant> {
+        self.0.iter().filter_map(|queue| queue.next_deadline).min()
+    }
+}
+
 #[derive(Debug, Default)]
-pub struct Snapshots {
+struct SnapshotQueue {
+    has_chunks: bool,
     snapshots: BTreeMap<SnapshotId, Snapshot>,
     /// The snapshots that have their reader, and those that have waiting pages, each in the order of service.
     read_order: VecDeque<SnapshotId>,
@@ -142,18 +198,22 @@ pub struct Snapshots {
     erased_position: WritePosition,
     /// Whether a job or a turn may have become possible.
     has_changed: bool,
-    pub next_deadline: Option<Instant>,
+    next_deadline: Option<Instant>,
 }
 
-impl Snapshots {
-    /// Starts the snapshot that `request` asks for. Its confirmation round has ended (rule T4).
-    pub fn start_snapshot(&mut self, connection: ConnectionId, request: ReadRequest) -> Result<(), ReadRefusal> {
-        let (Query::Snapshot(query), id) = (&request.query, (connection, request.read_id)) else { return Ok(()) };
+impl SnapshotQueue {
+    fn start_snapshot(
+        &mut self,
+        connection: ConnectionId,
+        request: ReadRequest,
+        reader: SnapshotReader,
+    ) -> Result<(), ReadRefusal> {
+        let id = (connection, request.read_id);
         if self.list_ids(connection).len() >= MAX_SNAPSHOTS_PER_CONNECTION || self.snapshots.contains_key(&id) {
             return Err(ReadRefusal::Overloaded);
         }
         let snapshot = Snapshot {
-            reader: Some(SnapshotReader::new(*query.clone(), MAX_SLICES_PER_PAGE).into()),
+            reader: Some(reader.into()),
             request,
             read_page_count: 0,
             decoded_page_count: 0,
@@ -170,7 +230,7 @@ impl Snapshots {
         Ok(())
     }
 
-    pub fn handle_receipt(&mut self, context: &mut Context, connection: ConnectionId, receipt: SnapshotReceipt) {
+    fn handle_receipt(&mut self, context: &mut Context, connection: ConnectionId, receipt: SnapshotReceipt) {
         let id = (connection, receipt.read_id);
         let has_arrived = |turn: &mut RunningTurn| {
             turn.snapshot_id == id && (turn.part_number < receipt.part_count || receipt.is_final)
@@ -189,12 +249,13 @@ impl Snapshots {
         }
     }
 
-    pub fn handle_result(&mut self, context: &mut Context, roster: &Roster, result: SnapshotResult) {
-        let SnapshotResult { id: id @ (connection, read_id), outcome } = result;
+    fn handle_result(&mut self, context: &mut Context, roster: &Roster, result: SnapshotResult) {
+        let SnapshotResult { id: id @ (connection, read_id), outcome, .. } = result;
         (self.job_count, self.has_changed) = (self.job_count - 1, true);
         let Some(snapshot) = self.snapshots.get_mut(&id) else { return };
         match outcome {
             Outcome::Read(reader, SnapshotStep { stated_size, page }) => {
+                tracing::debug!(?id, stated_size, has_page = page.is_some(), "read a step of a snapshot");
                 if let Some(size) = stated_size {
                     roster.send_reply(context, connection, ClientReply::Snapshot(read_id, SnapshotReply::Size(size)));
                 }
@@ -209,6 +270,7 @@ impl Snapshots {
                 self.start_job(context, roster, id, Task::Encode { page_number, page, plans });
             }
             Outcome::Encoded(page) => {
+                tracing::debug!(?id, page.page_number, page.page_bytes, "encoded a page of a snapshot");
                 self.send_order.extend(snapshot.waiting_pages.is_empty().then_some(id));
                 self.waiting_bytes += page.data.len();
                 snapshot.waiting_pages.insert(page.page_number, page);
@@ -220,12 +282,7 @@ impl Snapshots {
         }
     }
 
-    pub fn remove_connection(&mut self, connection: ConnectionId) {
-        self.list_ids(connection).into_iter().for_each(|id| self.remove_snapshot(id));
-    }
-
-    /// Starts the turns and jobs that are due. `erased_position` is that of the newest marker.
-    pub fn run_due_work(&mut self, context: &mut Context, roster: &Roster, erased_position: WritePosition) {
+    fn run_due_work(&mut self, context: &mut Context, roster: &Roster, erased_position: WritePosition) {
         if std::mem::replace(&mut self.erased_position, erased_position) != erased_position {
             self.plan_caches.clear();
         }
@@ -235,7 +292,7 @@ impl Snapshots {
         }
     }
 
-    pub fn cancel_late_turns(&mut self, context: &mut Context) {
+    fn cancel_late_turns(&mut self, context: &mut Context) {
         let (now, scheduler) = (context.now, &mut context.link.scheduler);
         let is_late = |turn: &mut RunningTurn| now > scheduler.get_deadline(turn.id) + MAX_RECEIPT_DELAY;
         for turn in Vec::from_iter(self.turns.extract_if(.., is_late)) {
@@ -245,7 +302,8 @@ impl Snapshots {
     }
 
     fn start_reads(&mut self, context: &mut Context, roster: &Roster) {
-        while self.job_count < MAX_JOB_COUNT && self.waiting_bytes < MAX_WAITING_BYTES {
+        let max_job_count = if self.has_chunks { MAX_CHUNK_JOB_COUNT } else { MAX_JOB_COUNT };
+        while self.job_count < max_job_count && self.waiting_bytes < MAX_WAITING_BYTES {
             let may_read = |id: &SnapshotId| {
                 let Snapshot { read_page_count, decoded_page_count, sent_page_count, .. } = self.snapshots[id];
                 read_page_count < decoded_page_count.saturating_add(PAGE_WINDOW)
@@ -269,7 +327,7 @@ impl Snapshots {
 
     fn start_job(&mut self, context: &mut Context, roster: &Roster, id: SnapshotId, task: Task) {
         self.job_count += 1;
-        let effect = StoreEffect::Snapshot(Box::new(SnapshotJob { id, task }));
+        let effect = StoreEffect::Snapshot(Box::new(SnapshotJob { id, has_chunks: self.has_chunks, task }));
         context.emit_effect(Effect::Store { epoch: roster.epoch(), effect });
     }
 
@@ -283,7 +341,8 @@ impl Snapshots {
                 index += 1;
                 continue;
             };
-            let transfer = Transfer::new(Flow::Snapshot, Class::Subscription, holder);
+            let class = if self.has_chunks { Class::Attachment } else { Class::Subscription };
+            let transfer = Transfer::new(Flow::Snapshot, class, holder);
             let grant = match context.link.poll_grant(context.now, transfer) {
                 Ok(grant) => grant,
                 Err(time) => {
@@ -296,6 +355,13 @@ impl Snapshots {
             let grown_bytes = (2 * snapshot.confirmed_part_bytes).min(grant.cost.get_byte_count(MAX_PART_AIRTIME));
             let part = snapshot.take_part(grant.max_bytes.max(grown_bytes).max(MIN_PART_BYTES) as usize);
             let (part_number, byte_count) = (snapshot.sent_part_count, part.data.len() as u64);
+            tracing::trace!(
+                ?id,
+                part.page_number,
+                byte_count,
+                snapshot.decoded_page_count,
+                "sent a part of a snapshot"
+            );
             snapshot.sent_part_count += 1;
             self.waiting_bytes -= part.data.len();
             self.send_order.remove(index);

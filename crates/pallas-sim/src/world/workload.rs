@@ -149,7 +149,7 @@ impl World {
         self.environment.print_trace(format_args!("d{index} subscribes to its counters"));
         let selection = Selection::Prefix { collection: COUNTER_COLLECTION.into(), prefix: format!("d{index}-") };
         self.run_transaction(index, |process, _, storage| {
-            match process.machine.set_subscription(storage, "own", Some(selection)) {
+            match process.machine.set_subscription(storage, "own", Some(selection), 0) {
                 Err(ClientError::Storage(error)) => Err(error),
                 _ => Ok(()),
             }

@@ -5,8 +5,8 @@ use axum::body::Body;
 use axum::extract::State;
 use axum::response::IntoResponse;
 use pallas_device::{
-    ClientError, Consistency, Device, IndexCondition, ListOptions, Page, Selection, SortOrder, SubscriptionStatus,
-    WritePosition,
+    AttachmentStatus, ClientError, Consistency, Device, IndexCondition, ListOptions, Page, Selection, SortOrder,
+    SubscriptionStatus, WritePosition,
 };
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
@@ -63,6 +63,9 @@ struct SelectionBody {
     equal: Option<Box<RawValue>>,
     min: Option<Box<RawValue>>,
     max: Option<Box<RawValue>>,
+    /// Only in a request.
+    #[serde(skip_serializing)]
+    attachment_bytes: Option<u64>,
 }
 
 impl TryFrom<SelectionBody> for Selection {
@@ -115,10 +118,11 @@ struct SubscriptionBody {
     position: Option<WritePosition>,
     age_ms: Option<u64>,
     failure: Option<ApiError>,
+    attachments: Option<AttachmentStatus>,
 }
 
 impl From<SubscriptionStatus> for SubscriptionBody {
-    fn from(SubscriptionStatus { name, selection, position, age, error }: SubscriptionStatus) -> Self {
+    fn from(SubscriptionStatus { name, selection, position, age, error, attachments }: SubscriptionStatus) -> Self {
         Self {
             name,
             selection: selection.into(),
@@ -126,6 +130,7 @@ impl From<SubscriptionStatus> for SubscriptionBody {
             position,
             age_ms: age.map(|age| age.as_millis() as u64),
             failure: error.map(ApiError::from),
+            attachments,
         }
     }
 }
@@ -189,7 +194,9 @@ pub async fn put_subscription(
     Path(name): Path<String>,
     body: Body,
 ) -> ApiResult {
-    device.subscribe(&name, read_settings::<SelectionBody>(body).await?.try_into()?).await?;
+    let body: SelectionBody = read_settings(body).await?;
+    let attachment_bytes = body.attachment_bytes.unwrap_or(0);
+    device.subscribe_with_attachments(&name, body.try_into()?, attachment_bytes).await?;
     get_subscription(State(device), Query(NoParameters {}), Path(name)).await
 }
 

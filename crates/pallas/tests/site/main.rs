@@ -21,6 +21,7 @@ mod handover;
 mod harness;
 mod import_export;
 mod mixed_releases;
+mod offline_attachments;
 mod offsite;
 mod photos;
 mod power_loss;

@@ -16,7 +16,7 @@ fn save_batch(author: &Node, writes: Vec<Value>) {
 }
 
 /// The text of a card takes three quarters of its size in any compression.
-fn save_cards(author: &Node, collection: &str, card_count: usize) {
+pub fn save_cards(author: &Node, collection: &str, card_count: usize) {
     let mut rng = StdRng::seed_from_u64(1);
     let mut create_put = |number: usize| {
         let value = json!({"count": 0, "text": Alphanumeric.sample_string(&mut rng, TEXT_BYTES)});
