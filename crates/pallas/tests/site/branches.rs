@@ -148,12 +148,17 @@ fn two_recoveries_in_one_generation_keep_all_writes_and_list_a_pending_overwrite
         std::fs::remove_dir_all(site.get_path("spare")).unwrap();
         spare.start();
     }
-    let author = &mut devices[usize::from(epochs[1] < epochs[0]) * GROUP_SIZE + 1];
+    let author_index = usize::from(epochs[1] < epochs[0]) * GROUP_SIZE + 1;
+    let author = &mut devices[author_index];
     author.start();
     author.enqueue_write("PUT", "patients/shared", &json!({"group": "pending"}));
 
     author.kill();
-    devices.iter_mut().for_each(Node::start);
+    // The author's own branch may serve for a moment. A write that it saved would be salvaged, and not be pending.
+    devices.iter_mut().enumerate().filter(|(index, _)| *index != author_index).for_each(|(_, device)| device.start());
+    let newest_epoch = epochs[0].max(epochs[1]);
+    wait_until("the other branch has won", || spare.get_status()["epoch"].as_u64() > Some(newest_epoch));
+    devices[author_index].start();
 
     for (reader, index) in [(&devices[0], 1), (&devices[GROUP_SIZE], 0)] {
         let key = format!("patients/{index}");
