@@ -6,6 +6,7 @@ use rand::Rng;
 use serde::Serialize;
 
 use super::Medium;
+use crate::scenario::BitRate;
 
 const FIRST_FREQUENCY_MHZ: usize = 5_180;
 const CHANNEL_WIDTH_MHZ: usize = 20;
@@ -35,7 +36,9 @@ impl<P: Clone> Medium<P> {
         {
             self.stations[device].roam_offset += self.rng.random_range(1..self.config.cells);
         }
-        let is_reporting = (device as f64 * INVERSE_GOLDEN_RATIO).fract() < self.config.reporting_share;
+        // An unlimited link has no cells. The report of one would make the server take turns there, and slow the preload.
+        let is_reporting = self.config.rate != BitRate::UNLIMITED
+            && (device as f64 * INVERSE_GOLDEN_RATIO).fract() < self.config.reporting_share;
         if is_reporting { report } else { AccessPointReport::default() }
     }
 }
