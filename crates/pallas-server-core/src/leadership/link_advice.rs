@@ -36,7 +36,8 @@ impl LinkAdvisor {
             let airtime: Duration = included
                 .map(|(holder, _)| costs.estimate_airtime(holder, CONNECTION_BYTES) + CONNECTION_ACCESS_AIRTIME)
                 .sum();
-            airtime.clamp(LinkAdvice::MIN_DIAL_WINDOW, LinkAdvice::MAX_DIAL_WINDOW)
+            (airtime / context.link.scheduler.get_cells().count_cells() as u32)
+                .clamp(LinkAdvice::MIN_DIAL_WINDOW, LinkAdvice::MAX_DIAL_WINDOW)
         });
         let changes = online.filter_map(|(holder, device)| {
             let (slow_cost, held) =

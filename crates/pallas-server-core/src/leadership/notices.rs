@@ -123,7 +123,7 @@ impl Notices {
                 let airtime = context.get_link_cost(connection).get_airtime(NOTICE_BYTES) + NOTICE_OVERHEAD;
                 let airtime =
                     airtime * if context.link.has_hidden_stations(context.now) { HIDDEN_NOTICE_MULTIPLE } else { 1 };
-                self.link_busy_until = self.link_busy_until.max(context.now) + airtime;
+                self.reserve_airtime(context, airtime);
             }
             self.send_notice(context, roster, connection);
         }
@@ -132,7 +132,12 @@ impl Notices {
     /// Slows the announcement by the first write of a device that has a backlog, and as much again for the first reads.
     pub fn record_first_write(&mut self, context: &Context, connection: ConnectionId) {
         let airtime = context.get_link_cost(connection).get_airtime(FIRST_WRITE_BYTES) + FIRST_WRITE_OVERHEAD;
-        self.link_busy_until = self.link_busy_until.max(context.now) + 2 * airtime;
+        self.reserve_airtime(context, 2 * airtime);
+    }
+
+    fn reserve_airtime(&mut self, context: &Context, airtime: Duration) {
+        let cell_count = context.link.scheduler.get_cells().count_cells() as u32;
+        self.link_busy_until = self.link_busy_until.max(context.now) + airtime / cell_count;
     }
 
     pub fn next_deadline(&self) -> Option<Instant> {

@@ -81,6 +81,11 @@ impl IndexPrefetcher {
         definitions.iter().map(|definition| files.get(definition)?.as_ref()?.read_content().ok()).collect()
     }
 
+    /// Returns whether blocks have been ingested whose indexes are not built yet.
+    pub fn has_blocks(&self) -> bool {
+        !self.blocks.is_empty()
+    }
+
     pub fn remove_block(&mut self, block: &Block) {
         self.blocks.remove(&block.file.name.id);
     }

@@ -21,20 +21,17 @@ use super::files::FileSet;
 use super::page_file::PageFile;
 use super::page_writer::PageFileWriter;
 use super::stripe::{BlockMetadata, StripePayload, decrypt_payload};
-use super::workers::{Priority, count_cores, map_in_parallel};
+use super::workers::{Priority, map_in_parallel};
 
 /// Smaller segments are always decoded. That takes seconds, and they hold the records that most writes and reads touch.
 const MIN_COMPACT_SEGMENT_BYTES: u64 = if cfg!(test) { 1 << 20 } else { 384 << 20 };
-
-/// One less than the archive's ingest threads, so that a backlog always makes blocks stay compact.
-const MAX_DECODING_THREAD_COUNT: usize = if cfg!(test) { 0 } else { 3 };
 
 /// The local form that a block with sections gets.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum BlockForm {
     Compact,
     Decoded,
-    /// Decoded if its segment is small, or if cores are idle.
+    /// Decoded if its segment is small. The cores that a transfer leaves idle are for the indexes.
     Automatic,
 }
 
@@ -75,8 +72,6 @@ impl IngestState {
 pub(super) struct Ingester {
     state: Mutex<IngestState>,
     new_blocks: Mutex<Vec<Hash>>,
-    /// Each call that writes a block holds a clone.
-    writer_counter: Arc<()>,
 }
 
 impl Ingester {
@@ -158,11 +153,8 @@ impl Ingester {
         dictionary: Option<(Hash, &Dictionary)>,
     ) -> Result<()> {
         let EncodedBlock { stripe_hash: id, stripe_size, ref block, ref metadata, form } = *encoded;
-        let writer = self.writer_counter.clone();
-        let prefers_compact = || {
-            metadata.segment_raw_bytes >= MIN_COMPACT_SEGMENT_BYTES && !has_idle_core(Arc::strong_count(&writer) - 1)
-        };
-        if (form == BlockForm::Compact || (form == BlockForm::Automatic && prefers_compact()))
+        let is_segment_large = metadata.segment_raw_bytes >= MIN_COMPACT_SEGMENT_BYTES;
+        if (form == BlockForm::Compact || (form == BlockForm::Automatic && is_segment_large))
             && let Some((dictionary_hash, dictionary)) = dictionary
             && let Some(sections) = split_sections(block)?
         {
@@ -180,9 +172,4 @@ impl Ingester {
         self.new_blocks.lock().push(id);
         Ok(())
     }
-}
-
-/// Returns whether `writer_count` threads can decode and leave a core to the network.
-fn has_idle_core(writer_count: usize) -> bool {
-    writer_count < count_cores().min(MAX_DECODING_THREAD_COUNT + 1)
 }

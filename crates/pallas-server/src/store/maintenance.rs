@@ -80,9 +80,10 @@ fn run_pass(shared: &SharedState, prefetcher: &mut IndexPrefetcher) -> Result<()
     let get_priority = || if shared.get_view().segments.is_empty() { Priority::Background } else { Priority::Normal };
     prefetcher.prefetch_candidates(files, &shared.ingester, get_priority)?;
     let view = &*shared.get_view();
+    let priority = if prefetcher.has_blocks() { Priority::Normal } else { Priority::Background };
     for segment in view.segments.iter() {
         segment.indexes.lock().retain(|definition, _| view.list_definitions().any(|current| current == definition));
-        SegmentIndexer { files, view, segment, priority: Priority::Background }.prepare_indexes(prefetcher)?;
+        SegmentIndexer { files, view, segment, priority }.prepare_indexes(prefetcher)?;
         segment.list_blocks().for_each(|block| prefetcher.remove_block(block));
     }
     shared.notify_index_built();

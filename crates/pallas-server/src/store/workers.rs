@@ -46,7 +46,7 @@ impl Priority {
     }
 }
 
-pub(super) fn count_cores() -> usize {
+fn count_cores() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
 }
 
