@@ -143,6 +143,12 @@ paths:
       operationId: putAttachment
       summary: Create or replace an attachment in one request
       parameters:
+        - name: background
+          in: query
+          description: >-
+            Lets the device's later writes go ahead of the bytes. A pending write is then only a placeholder, and
+            `wait=saved` waits for the write that completes it.
+          schema: {type: boolean, default: false}
         - $ref: "#/components/parameters/idempotency_key"
         - $ref: "#/components/parameters/wait"
         - $ref: "#/components/parameters/timeout_ms"
@@ -197,6 +203,36 @@ paths:
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/UploadOrWrite"}}}}
         "202": {$ref: "#/components/responses/Pending"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/records/{collection}/{id}/uploads:
+    parameters:
+      - $ref: "#/components/parameters/collection"
+      - $ref: "#/components/parameters/id"
+    get:
+      operationId: listPlaceholders
+      summary: List the attachments of a record that any device is still uploading in the background
+      parameters:
+        - $ref: "#/components/parameters/consistency"
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/AttachmentPage"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/uploads:
+    get:
+      operationId: listUploads
+      summary: List this device's uploads whose attachments are not saved yet
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/PendingUploads"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/uploads/{upload_id}:
+    parameters:
+      - $ref: "#/components/parameters/upload_id"
+    delete:
+      operationId: cancelUpload
+      summary: Cancel an upload, which frees its space and lets later writes proceed
+      responses:
+        "200": {description: The others, content: {application/json: {schema: {$ref: "#/components/schemas/PendingUploads"}}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/batch:
     post:
@@ -569,6 +605,7 @@ components:
             - rate_limited
             - restoring
             - offline
+            - not_uploaded
             - no_quorum
             - overloaded
             - index_building
@@ -692,6 +729,23 @@ components:
         content_type: {type: string}
         size: {type: integer, format: int64}
         upload_id: {type: string}
+    PendingUploads:
+      type: object
+      required: [items]
+      properties:
+        items:
+          type: array
+          items:
+            type: object
+            required: [collection, id, name, content_type, size, upload_id, remaining_bytes]
+            properties:
+              collection: {type: string}
+              id: {type: string}
+              name: {type: string}
+              content_type: {type: string}
+              size: {type: integer, format: int64}
+              upload_id: {type: string}
+              remaining_bytes: {type: integer, format: int64}
     AttachmentPage:
       type: object
       required: [items, next, complete, source, position, cursor]
@@ -798,6 +852,7 @@ components:
         - restore
         - saved_position
         - outbox_writes
+        - background_uploads
         - unreadable_writes
         - is_voter
         - is_charging
@@ -819,6 +874,7 @@ components:
         restore: {oneOf: [{$ref: "#/components/schemas/RestoreProgress"}, {type: "null"}]}
         saved_position: {type: integer, format: int64}
         outbox_writes: {type: integer, format: int64}
+        background_uploads: {type: integer, format: int64}
         unreadable_writes: {type: integer, format: int64}
         is_voter: {type: boolean}
         is_charging: {type: boolean}

@@ -19,8 +19,8 @@ const INDEXES = {
 let isDeviceConfigured = false;
 
 /** @param {import("./device.js").DeviceStatus} status */
-function describeStatus({ state, has_quorum, pending_writes, restore }) {
-  const pending = `${pending_writes} pending`;
+function describeStatus({ state, has_quorum, pending_writes, background_uploads, restore }) {
+  const pending = `${pending_writes + background_uploads} pending`;
   if (state === "offline") return `Offline; work is kept on this device. ${pending}`;
   if (state === "online") return has_quorum ? `Online. ${pending}` : `Too few devices to save work. ${pending}`;
   if (restore?.remaining_seconds == null) return `Restoring. ${pending}`;

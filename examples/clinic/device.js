@@ -5,6 +5,7 @@
  * @property {"online" | "restoring" | "offline"} state
  * @property {boolean} has_quorum
  * @property {number} pending_writes
+ * @property {number} background_uploads
  * @property {string[] | null} writable_collections Null if the role may write all.
  * @property {{remaining_seconds: number | null} | null} restore
  */
@@ -44,32 +45,48 @@ export const replaceError = (errorClass, value) => (/** @type {unknown} */ error
   throw error;
 };
 
+/** @param {string} [idempotencyKey] */
+const getRetryAdvice = (idempotencyKey) =>
+  idempotencyKey ? " It may have stored this entry. Sending it again unchanged is safe." : "";
+
+/** @param {string} [idempotencyKey] */
+const reportNoAnswer = (idempotencyKey) => () => {
+  throw new NoResponseError(`The device does not answer.${getRetryAdvice(idempotencyKey)}`);
+};
+
 /**
- * Returns the JSON response, or throws the device's error message.
- * @template Result
+ * Returns the successful response, or throws the device's error message.
  * @param {string} method
  * @param {string} path
- * @param {object} [body]
+ * @param {object} [value] A `Blob` is sent as it is, and anything else as JSON.
  * @param {string} [idempotencyKey] Requests with the same key make one write.
- * @returns {Promise<Result>}
  */
-export async function sendRequest(method, path, body, idempotencyKey) {
+export async function fetchResponse(method, path, value, idempotencyKey) {
   const headers = new Headers({ Authorization: `Bearer ${settings.get("token")}` });
   if (idempotencyKey) headers.set("Idempotency-Key", idempotencyKey);
   const signal = AbortSignal.timeout(REQUEST_TIMEOUT_MS);
-  const advice = idempotencyKey ? " It may have stored this entry. Sending it again unchanged is safe." : "";
-  const reportNoAnswer = () => {
-    throw new NoResponseError(`The device does not answer.${advice}`);
-  };
-  const response = await fetch(deviceUrl + path, { method, headers, body: JSON.stringify(body), signal }).catch(
-    reportNoAnswer,
-  );
-  const result = await response.json().catch(reportNoAnswer);
-  if ([401, 403].includes(response.status)) throw new AccessError(result.message);
-  if (response.status === 404) throw new NotFoundError(result.message);
-  if (result?.error === "storage_failed") throw new NoResponseError(`${result.message}.${advice}`);
-  if (!response.ok) throw new Error(result.message);
-  return result;
+  const body = value instanceof Blob ? value : JSON.stringify(value);
+  const onFailure = reportNoAnswer(idempotencyKey);
+  const response = await fetch(deviceUrl + path, { method, headers, body, signal }).catch(onFailure);
+  if (response.ok) return response;
+  const { error, message } = await response.json().catch(onFailure);
+  if ([401, 403].includes(response.status)) throw new AccessError(message);
+  if (response.status === 404) throw new NotFoundError(message);
+  if (error === "storage_failed") throw new NoResponseError(`${message}.${getRetryAdvice(idempotencyKey)}`);
+  throw new Error(message);
+}
+
+/**
+ * As `fetchResponse`, but returns the response's JSON.
+ * @template Result
+ * @param {string} method
+ * @param {string} path
+ * @param {object} [value]
+ * @param {string} [idempotencyKey]
+ * @returns {Promise<Result>}
+ */
+export async function sendRequest(method, path, value, idempotencyKey) {
+  return (await fetchResponse(method, path, value, idempotencyKey)).json().catch(reportNoAnswer(idempotencyKey));
 }
 
 /**

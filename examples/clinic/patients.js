@@ -3,6 +3,7 @@
 import { listRecords, NotFoundError, replaceError, sendRequest } from "./device.js";
 import { getElement, getForm, handleSubmit, openDialog, readInput } from "./forms.js";
 import { describeRecord, ListView } from "./list.js";
+import { openPhoto } from "./photos.js";
 import { SaveOperation } from "./saves.js";
 
 /** @typedef {import("./device.js").StoredRecord<Partial<Record<string, string>>>} Patient */
@@ -162,7 +163,7 @@ export const patientList = new ListView({
   id: "patients",
   loadItems: listPatients,
   describeItem: describePatient,
-  actions: { Edit: openCard },
+  actions: { Edit: openCard, Photo: (patient) => openPhoto(patient.id, describePatient(patient).details) },
 });
 
 searchInput.oninput = () => patientList.refreshRows();

@@ -5,14 +5,17 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use pallas_codec::entry::{Operation, RecordKey, WriteId};
 use pallas_codec::hash::Hash;
-use pallas_wire::attachment::{Attachment, AttachmentKey};
+use pallas_wire::attachment::{ATTACHMENT_CHUNK_BYTES, Attachment, AttachmentKey};
+use pallas_wire::compatibility::FormatLevel;
+use pallas_wire::content::ContentChunk;
 use pallas_wire::write::Change;
 use serde::{Deserialize, Serialize};
 
 use crate::idempotency::RequestDigests;
-use crate::recent_uploads::{delete_upload_state, load_upload_state, store_upload_state};
+use crate::outbox::{delete_chunk, has_chunk, store_chunk};
+use crate::recent_uploads::{delete_upload_state, load_completion, load_upload_state, store_upload_state};
 use crate::storage::{Storage, StorageError};
-use crate::{ClientError, Device};
+use crate::{ClientError, Device, PendingUpload};
 
 const MAX_OPEN_UPLOADS: usize = 1024;
 
@@ -32,8 +35,7 @@ impl UploadState {
     pub fn check_size(&self, size: usize) -> Result<(), ClientError> {
         let Attachment { size: final_size, upload_id, .. } = &self.attachment;
         // Before 0.4.0, only a short last chunk showed that an upload was finished.
-        let is_finished =
-            self.final_write.is_some() || !final_size.is_multiple_of(pallas_wire::attachment::ATTACHMENT_CHUNK_BYTES);
+        let is_finished = self.final_write.is_some() || !final_size.is_multiple_of(ATTACHMENT_CHUNK_BYTES);
         if is_finished && (size != *final_size || self.final_write.is_none()) {
             let message = format!("upload {upload_id} is finished with {final_size} bytes; start another");
             return Err(ClientError::InvalidRequest(message));
@@ -63,12 +65,24 @@ impl UploadStep {
 #[derive(Clone, Debug)]
 pub struct UploadPart {
     pub step: UploadStep,
+    /// See [`Device::supports_background_uploads`]. Such an upload cannot be resumed.
+    pub is_background: bool,
     /// Its size includes `chunk`.
     pub attachment: Attachment,
     pub chunk: Bytes,
     pub time_ms: i64,
     /// For the last part: the idempotency key of the upload, and the hash of all its bytes.
     pub idempotency: Option<(String, Hash)>,
+}
+
+/// How far a background upload is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Completion {
+    Uploading,
+    /// The write that publishes the attachment is in the outbox, or has left it.
+    Written(WriteId),
+    /// It was cancelled or replaced, or so many uploads have followed that the device has forgotten it.
+    Unknown,
 }
 
 impl UploadPart {
@@ -84,6 +98,7 @@ struct OpenUpload {
     upload_id: String,
     descriptor_key: RecordKey,
     is_superseded: bool,
+    is_cancelled: bool,
 }
 
 /// The unfinished uploads of this opening of the store, in the order in which they began.
@@ -94,11 +109,19 @@ impl OpenUploads {
     fn insert_upload(&mut self, Attachment { key, upload_id, .. }: &Attachment) {
         self.0.drain(..self.0.len().saturating_sub(MAX_OPEN_UPLOADS - 1));
         let (upload_id, descriptor_key) = (upload_id.clone(), key.create_descriptor_key());
-        self.0.push_back(OpenUpload { upload_id, descriptor_key, is_superseded: false });
+        self.0.push_back(OpenUpload { upload_id, descriptor_key, is_superseded: false, is_cancelled: false });
+    }
+
+    fn find_upload(&mut self, upload_id: &str) -> Option<&mut OpenUpload> {
+        self.0.iter_mut().find(|upload| upload.upload_id == upload_id)
+    }
+
+    fn remove_upload(&mut self, upload_id: &str) {
+        self.0.retain(|upload| upload.upload_id != upload_id);
     }
 
     /// Marks the uploads that began before the request behind `change`, and that have its key.
-    pub fn record_change(&mut self, change: &Change) {
+    fn record_change(&mut self, change: &Change) {
         let uploads = self.0.iter_mut().filter(|upload| upload.descriptor_key == change.key);
         let upload_id = Attachment::parse(&change.key, &change.value).map(|attachment| attachment.upload_id);
         uploads
@@ -107,7 +130,24 @@ impl OpenUploads {
     }
 }
 
+/// Returns the changes that add `chunk`, if it has bytes, and bring the upload to `state`. The last of a final write is the
+/// descriptor.
+pub(crate) fn create_part_changes(state: &UploadState, chunk: Bytes) -> Vec<Change> {
+    let attachment = &state.attachment;
+    let chunk_key = attachment.create_chunk_key(attachment.size - chunk.len());
+    let chunk_change = (!chunk.is_empty()).then(|| Change::new(chunk_key, Operation::Put, chunk));
+    let value = serde_json::to_vec(state).expect("JSON supports every field");
+    let progress = Change::new(attachment.create_progress_key(), Operation::Put, value);
+    let descriptor = state.final_write.map(|_| attachment.create_change(attachment.key.create_descriptor_key()));
+    chunk_change.into_iter().chain([progress]).chain(descriptor).collect()
+}
+
 impl Device {
+    /// Returns whether the site is known to have format level 5, without which no server evaluates a completion.
+    pub fn supports_background_uploads(&self) -> bool {
+        self.acceptor.find_format_level() >= Some(FormatLevel::V0_5)
+    }
+
     /// Writes the chunk, the progress and any descriptor of `part` in one batch. Returns the write that has ended the
     /// upload, if any. A part that the upload already has changes nothing.
     pub fn submit_upload_part(
@@ -120,6 +160,15 @@ impl Device {
             let abort = UploadPart { step: UploadStep::Abort, idempotency: None, ..part };
             _ = ClientError::split_storage_error(self.submit_upload_part(storage, abort))?;
             return Ok(Some(write_id));
+        }
+        let open = self.open_uploads.find_upload(&part.attachment.upload_id);
+        if part.step != UploadStep::Abort && open.as_ref().is_some_and(|upload| upload.is_cancelled) {
+            return Err(ClientError::InvalidRequest(format!("upload {} is cancelled", part.attachment.upload_id)));
+        }
+        let is_superseded =
+            part.step == UploadStep::FinishUnlessSuperseded && open.is_some_and(|upload| upload.is_superseded);
+        if part.is_background {
+            return self.submit_background_part(storage, part, is_superseded);
         }
         let (digests, UploadPart { step, attachment, chunk, time_ms, .. }) = (part.compute_digests(), part);
         let (progress_key, size) = (attachment.create_progress_key(), attachment.size);
@@ -137,23 +186,13 @@ impl Device {
                 return Ok(stored.final_write);
             }
         }
-        let is_own_upload = |upload: &OpenUpload| upload.upload_id == attachment.upload_id;
-        let is_superseded = step == UploadStep::FinishUnlessSuperseded
-            && self.open_uploads.0.iter().any(|upload| is_own_upload(upload) && upload.is_superseded);
         let is_last_part = !matches!(step, UploadStep::Begin | UploadStep::Append | UploadStep::Rewrite);
         let final_write = is_last_part.then(|| self.client.get_next_write_id());
         let state = UploadState { attachment: attachment.clone(), final_write };
         let changes = if step == UploadStep::Abort || is_superseded {
-            let deletion = Change::new(progress_key, Operation::Delete, "");
-            self.client.discard_unsent_parts(storage, &deletion)?;
-            vec![deletion]
+            vec![self.client.discard_upload(storage, &attachment)?]
         } else {
-            let chunk_key = attachment.create_chunk_key(size - chunk.len());
-            let chunk_change = (!chunk.is_empty()).then(|| Change::new(chunk_key, Operation::Put, chunk));
-            let value = serde_json::to_vec(&state).expect("JSON supports every field");
-            let progress = Change::new(progress_key, Operation::Put, value);
-            let descriptor = is_last_part.then(|| attachment.create_change(attachment.key.create_descriptor_key()));
-            chunk_change.into_iter().chain([progress]).chain(descriptor).collect()
+            create_part_changes(&state, chunk)
         };
         self.submit_changes(storage, changes, time_ms, digests)?;
         match step {
@@ -164,9 +203,133 @@ impl Device {
         match step {
             UploadStep::Begin => self.open_uploads.insert_upload(&attachment),
             UploadStep::Append | UploadStep::Rewrite => {}
-            _ => self.open_uploads.0.retain(|upload| !is_own_upload(upload)),
+            _ => self.open_uploads.remove_upload(&attachment.upload_id),
         }
         Ok(final_write)
+    }
+
+    /// Stores the chunk of `part` outside the outbox. Only the last part adds a write: the placeholder (rule A4).
+    fn submit_background_part(
+        &mut self,
+        storage: &mut dyn Storage,
+        part: UploadPart,
+        is_superseded: bool,
+    ) -> Result<Option<WriteId>, ClientError> {
+        let (digests, UploadPart { step, attachment, chunk, time_ms, .. }) = (part.compute_digests(), part);
+        if step == UploadStep::Abort || is_superseded {
+            // A failed part may have stored chunks beyond the size that its caller knows.
+            let mut offsets =
+                (0..).step_by(ATTACHMENT_CHUNK_BYTES).map(|offset| attachment.create_chunk_key(offset).id);
+            while let Some(id) = offsets.next().filter(|id| has_chunk(storage, id)) {
+                delete_chunk(storage, &id)?;
+            }
+            self.open_uploads.remove_upload(&attachment.upload_id);
+            let deletion = Change::new(attachment.create_progress_key(), Operation::Delete, "");
+            return is_superseded.then(|| self.submit_changes(storage, vec![deletion], time_ms, digests)).transpose();
+        }
+        if !chunk.is_empty() {
+            let chunk =
+                ContentChunk { id: attachment.create_chunk_key(attachment.size - chunk.len()).id, value: chunk };
+            store_chunk(storage, &chunk).map_err(ClientError::from_refused_row)?;
+        }
+        if step == UploadStep::Begin {
+            self.open_uploads.insert_upload(&attachment);
+        }
+        if !step.is_finish() {
+            return Ok(None);
+        }
+        let write_id = self.client.start_background_upload(storage, attachment.clone(), time_ms, digests)?;
+        self.supersede_uploads(storage, &attachment.create_change(attachment.key.create_descriptor_key()), time_ms)?;
+        self.open_uploads.remove_upload(&attachment.upload_id);
+        Ok(Some(write_id))
+    }
+
+    /// Ends the earlier uploads of the attachment that `change` puts or deletes.
+    pub(super) fn supersede_uploads(
+        &mut self,
+        storage: &mut dyn Storage,
+        change: &Change,
+        time_ms: i64,
+    ) -> Result<(), StorageError> {
+        self.open_uploads.record_change(change);
+        let own = Attachment::parse(&change.key, &change.value);
+        let uploads = self.client.background.iter_uploads().map(|(attachment, _)| attachment);
+        let superseded =
+            uploads.filter(|other| other.key.create_descriptor_key() == change.key && Some(*other) != own.as_ref());
+        for attachment in Vec::from_iter(superseded.cloned()) {
+            _ = ClientError::split_storage_error(self.end_upload(storage, &attachment, time_ms))?;
+        }
+        Ok(())
+    }
+
+    /// Returns the state of the background upload of `key` whose request has returned `write_id`.
+    pub fn find_completion(
+        &self,
+        storage: &dyn Storage,
+        key: &AttachmentKey,
+        write_id: WriteId,
+    ) -> Result<Completion, StorageError> {
+        if self.client.background.has_placeholder(write_id) {
+            return Ok(Completion::Uploading);
+        }
+        Ok(load_completion(storage, key, write_id)?.map_or(Completion::Unknown, Completion::Written))
+    }
+
+    /// Lists the uploads of this store whose attachments are not saved yet.
+    pub fn list_uploads(&self, storage: &dyn Storage) -> Result<Vec<PendingUpload>, StorageError> {
+        self.client.list_uploads(storage)
+    }
+
+    /// Ends one of [`Self::list_uploads`] without its attachment. It frees the space of the bytes that no server has been
+    /// offered, and the later writes no longer wait for them.
+    pub fn cancel_upload(
+        &mut self,
+        storage: &mut dyn Storage,
+        upload_id: &str,
+        time_ms: i64,
+    ) -> Result<(), ClientError> {
+        let upload = self.list_uploads(storage)?.into_iter().find(|upload| upload.attachment.upload_id == upload_id);
+        let upload =
+            upload.ok_or_else(|| ClientError::NotFound(format!("the device has no pending upload {upload_id:?}")))?;
+        self.end_upload(storage, &upload.attachment, time_ms)
+    }
+
+    fn end_upload(
+        &mut self,
+        storage: &mut dyn Storage,
+        attachment: &Attachment,
+        time_ms: i64,
+    ) -> Result<(), ClientError> {
+        let deletion = self.client.discard_upload(storage, attachment)?;
+        delete_upload_state(storage, attachment)?;
+        self.open_uploads.find_upload(&attachment.upload_id).into_iter().for_each(|upload| upload.is_cancelled = true);
+        // If this write does not fit, the upload expires instead.
+        _ = ClientError::split_storage_error(self.client.submit_changes(storage, vec![deletion], time_ms, None))?;
+        Ok(())
+    }
+
+    /// See [`Client::find_background_upload`](crate::Client::find_background_upload).
+    pub fn find_background_upload(&self, key: &AttachmentKey) -> Option<Attachment> {
+        self.client.find_background_upload(key)
+    }
+
+    /// See [`Client::read_background_chunk`](crate::Client::read_background_chunk).
+    pub fn read_background_chunk(
+        &self,
+        storage: &dyn Storage,
+        attachment: &Attachment,
+        offset: usize,
+    ) -> Result<Option<Bytes>, StorageError> {
+        self.client.read_background_chunk(storage, attachment, offset)
+    }
+
+    /// Returns whether this device knows that the upload of `attachment` is cancelled.
+    pub fn is_upload_cancelled(
+        &mut self,
+        storage: &mut dyn Storage,
+        attachment: &Attachment,
+    ) -> Result<bool, StorageError> {
+        Ok(self.client.load_overlaid_entry(storage, &attachment.create_progress_key())?.is_deleted)
     }
 
     /// Returns the write that has finished an upload with the idempotency key of `part`. Fails if the content differs.

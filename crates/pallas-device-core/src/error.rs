@@ -23,6 +23,8 @@ pub enum ClientError {
          {required_bytes}; add devices, raise their storage caps, or erase deleted attachments"
     )]
     SiteFull { required_bytes: u64, free_bytes: u64 },
+    #[error("upload {0} is complete or saved, so it cannot be cancelled; delete the attachment instead")]
+    UploadCompleted(String),
     #[error("the device has no server; retry when it is online")]
     Offline,
     #[error("the server did not answer within the timeout; retry later")]
@@ -50,7 +52,9 @@ impl ClientError {
     /// Returns the error's stable name, which the HTTP API and the bindings report.
     pub fn get_code(&self) -> &'static str {
         match self {
-            Self::InvalidRequest(_) | Self::Query(QueryError::Invalid(_)) => "invalid_request",
+            Self::InvalidRequest(_) | Self::UploadCompleted(_) | Self::Query(QueryError::Invalid(_)) => {
+                "invalid_request"
+            }
             Self::NotFound(_) | Self::Query(QueryError::UnknownIndex(_)) => "not_found",
             Self::TooLarge { .. } => "too_large",
             Self::StorageFull | Self::SiteFull { .. } | Self::Storage(StorageError::Full) => "storage_full",
@@ -76,13 +80,22 @@ impl ClientError {
             | Self::Storage(_)
             | Self::StorageFull
             | Self::SiteFull { .. } => true,
-            Self::InvalidRequest(_) | Self::NotFound(_) | Self::TooLarge { .. } | Self::Closed => false,
+            Self::InvalidRequest(_)
+            | Self::UploadCompleted(_)
+            | Self::NotFound(_)
+            | Self::TooLarge { .. }
+            | Self::Closed => false,
         }
     }
 
     /// Fails with [`Self::TooLarge`] if `actual` exceeds `limit`.
     pub fn check_limit(unit: &'static str, actual: usize, limit: usize) -> Result<(), Self> {
         if actual > limit { Err(Self::TooLarge { unit, actual, limit }) } else { Ok(()) }
+    }
+
+    /// For the `error` of a `put`. A row that does not fit fails one request, and not the transaction.
+    pub(crate) fn from_refused_row(error: StorageError) -> Self {
+        if error == StorageError::Full { Self::StorageFull } else { error.into() }
     }
 
     /// Separates a failure of the store, which ends the transaction, from an error that concerns only one request.

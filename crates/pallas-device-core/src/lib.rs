@@ -14,6 +14,7 @@ mod attachments;
 mod block_jobs;
 mod cache;
 mod client;
+mod content_upload;
 mod error;
 pub mod holder;
 mod idempotency;
@@ -51,9 +52,9 @@ use pallas_wire::write::Receipt;
 use rand::Rng;
 
 use self::attachments::OpenUploads;
-pub use self::attachments::{UploadPart, UploadState, UploadStep};
+pub use self::attachments::{Completion, UploadPart, UploadState, UploadStep};
 pub use self::block_jobs::{BlockJob, BlockResult};
-pub use self::client::Client;
+pub use self::client::{Client, PendingUpload};
 pub use self::error::ClientError;
 pub use self::idempotency::REMEMBERED_IDEMPOTENCY_KEY_COUNT;
 pub use self::ready::{Output, Ready};
@@ -193,7 +194,7 @@ impl Device {
         let write_id = self.client.submit_changes(storage, changes, time_ms, digests)?;
         // A repeated request supersedes no upload.
         if write_id == next_write_id {
-            descriptor_changes.iter().for_each(|change| self.open_uploads.record_change(change));
+            descriptor_changes.iter().try_for_each(|change| self.supersede_uploads(storage, change, time_ms))?;
         }
         Ok(write_id)
     }

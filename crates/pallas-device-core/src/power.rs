@@ -147,7 +147,7 @@ impl PowerPolicy {
     }
 
     fn has_pending_writes(&self) -> bool {
-        self.status.pending_write_count > 0 && !self.status.is_revoked
+        self.status.pending_write_count + self.status.background_upload_count > 0 && !self.status.is_revoked
     }
 
     fn is_needed_by_site(&self) -> bool {

@@ -56,6 +56,26 @@ pub(crate) fn store_upload_state(
     store_row(storage, Table::ClientState, &row_key, &row)
 }
 
+/// Returns the write that has completed the background upload whose request has returned `write_id`.
+pub(crate) fn load_completion(
+    storage: &dyn Storage,
+    key: &AttachmentKey,
+    write_id: WriteId,
+) -> Result<Option<WriteId>, StorageError> {
+    Ok(load_upload_state(storage, key, &write_id.to_string())?.and_then(|state| state.final_write))
+}
+
+/// Stores the final `state` of the background upload whose request has returned `write_id`.
+pub fn store_completion(
+    storage: &mut dyn Storage,
+    write_id: WriteId,
+    mut state: UploadState,
+    time_ms: i64,
+) -> Result<(), StorageError> {
+    state.attachment.upload_id = write_id.to_string();
+    store_upload_state(storage, state, time_ms)
+}
+
 pub(crate) fn delete_upload_state(storage: &mut dyn Storage, attachment: &Attachment) -> Result<(), StorageError> {
     storage.delete(Table::ClientState, &create_row_key(&attachment.key, &attachment.upload_id))
 }

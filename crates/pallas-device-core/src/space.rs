@@ -30,6 +30,8 @@ pub struct SpaceUsage {
     pub cap_bytes: u64,
     pub free_bytes: u64,
     pub outbox_bytes: u64,
+    /// The attachments that wait for their upload or their seal. They take at most half of the outbox's share.
+    pub content_bytes: u64,
     pub tail_bytes: u64,
     /// Evictable and subscribed records.
     pub cache_bytes: u64,
@@ -48,7 +50,7 @@ impl SpaceUsage {
         let [recovery_bytes, tail_bytes, outbox_bytes, cache_bytes, seal_bytes] = [
             self.recovery_reserve_bytes(),
             self.get_share_bytes(TAIL_PERCENT).saturating_sub(self.tail_bytes),
-            self.get_outbox_share_bytes().saturating_sub(self.outbox_bytes),
+            self.get_outbox_share_bytes().saturating_sub(self.sum_charged_outbox_bytes()),
             self.get_share_bytes(CACHE_PERCENT).saturating_sub(self.cache_bytes),
             // A member that stores a fragment of a batch also keeps the space to seal it.
             self.get_share_bytes(SEAL_PERCENT).max(MIN_SEAL_BYTES) + self.tail_bytes,
@@ -64,14 +66,22 @@ impl SpaceUsage {
             Table::Tail => recovery_bytes + tail_bytes + shared_bytes / 2,
             Table::Fragments | Table::FragmentStamps => seal_bytes + shared_bytes,
             Table::Outbox | Table::IdempotencyKeys | Table::Receipts => outbox_bytes + shared_bytes,
+            Table::Content => {
+                outbox_bytes.min((self.get_outbox_share_bytes() / 2).saturating_sub(self.content_bytes)) + shared_bytes
+            }
             Table::Subscribed => cache_bytes + shared_bytes,
             Table::Cache => cache_bytes,
         }
     }
 
+    /// Returns what counts against the outbox's share. However much content waits, the other half is left to records.
+    pub fn sum_charged_outbox_bytes(&self) -> u64 {
+        self.outbox_bytes + self.content_bytes.min(self.get_outbox_share_bytes() / 2)
+    }
+
     /// Returns the space that the outbox has taken beyond its share, and returns when it drains.
     pub fn get_excess_outbox_bytes(&self) -> u64 {
-        self.outbox_bytes.saturating_sub(self.get_outbox_share_bytes())
+        self.outbox_bytes + self.content_bytes - self.sum_charged_outbox_bytes().min(self.get_outbox_share_bytes())
     }
 
     /// Returns what subscribed records may borrow from the reserve for seals until the outbox has drained. Half of its
@@ -136,6 +146,7 @@ mod tests {
                 match table {
                     Table::Tail => usage.tail_bytes += 1000,
                     Table::Outbox => usage.outbox_bytes += 1000,
+                    Table::Content => usage.content_bytes += 1000,
                     Table::Subscribed => usage.cache_bytes += 1000,
                     _ => {}
                 }
@@ -151,6 +162,18 @@ mod tests {
             let usage = fill_tables(&tables);
             assert!(usage.tail_bytes >= 5_000_000 && usage.outbox_bytes >= 14_000_000, "{usage:?}");
             assert!(usage.get_available_bytes(Table::Fragments) >= usage.tail_bytes, "{usage:?}");
+        }
+    }
+
+    #[test]
+    fn content_and_fragments_leave_half_of_the_outbox_to_records_and_the_tail_its_share() {
+        for tables in [[Table::Content, Table::Fragments], [Table::Fragments, Table::Content]] {
+            let usage = fill_tables(&tables);
+            assert!(usage.content_bytes >= 7_000_000, "{usage:?}");
+            assert_eq!(
+                [Table::Outbox, Table::Tail].map(|table| usage.get_available_bytes(table)),
+                [7_000_000, 8_000_000]
+            );
         }
     }
 

@@ -20,6 +20,8 @@ pub struct DeviceStatus {
     pub pending_write_count: u64,
     /// The pending writes, and the saved ones that are not yet sealed.
     pub outbox_write_count: u64,
+    /// The background uploads whose completion is not in the outbox yet.
+    pub background_upload_count: u64,
     /// The outbox entries that were unreadable when the store was opened (rule W3).
     pub unreadable_write_count: u64,
     /// Whether the current server refuses this device's reads and writes (rule I4).

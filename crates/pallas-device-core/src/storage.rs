@@ -38,10 +38,12 @@ pub enum Table {
     /// Which records of each pack in `Subscribed` are still current. A row is smaller than the record that it frees, so
     /// the store never refuses one.
     LiveRecords,
+    /// The chunks of attachments that the device uploads, and its background uploads.
+    Content,
 }
 
 impl Table {
-    pub const ALL: [Self; 12] = [
+    pub const ALL: [Self; 13] = [
         Self::Register,
         Self::Tail,
         Self::Fragments,
@@ -54,11 +56,12 @@ impl Table {
         Self::Subscribed,
         Self::TailIndex,
         Self::LiveRecords,
+        Self::Content,
     ];
 
     /// Returns whether no other node has this table's data, so that the store keeps two copies of it.
     pub fn is_irreplaceable(self) -> bool {
-        matches!(self, Self::Register | Self::Outbox | Self::ClientState | Self::IdempotencyKeys)
+        matches!(self, Self::Register | Self::Outbox | Self::Content | Self::ClientState | Self::IdempotencyKeys)
     }
 
     /// Returns whether a missing or outdated row would cause a wrong answer. A store that may have lost rows empties

@@ -10,6 +10,7 @@ use pallas_wire::write_block::{MAX_BLOCK_RAW_BYTES, MAX_BLOCK_WRITE_COUNT};
 
 use super::outbox::Outbox;
 use crate::block_jobs::{BlockJob, EncodedBlock};
+use crate::content_upload::ContentUpload;
 use crate::storage::{Storage, StorageError};
 
 /// Smaller than a typical credit, so that the server saves one offer while the next is in transit.
@@ -37,6 +38,7 @@ enum TurnState {
 pub(super) struct Upload {
     phase: Phase,
     turn: TurnState,
+    pub content: ContentUpload,
     /// Encoded for the requested turn.
     block: Option<EncodedBlock>,
     /// The end of the writes that have been read for a block. They count as offered, so that they no longer change.
@@ -61,6 +63,7 @@ impl Upload {
         Self {
             phase: Phase::Ready,
             turn: TurnState::Idle,
+            content: ContentUpload::default(),
             block: None,
             block_end_index: 0,
             block_job: None,
@@ -98,13 +101,19 @@ impl Upload {
         self.next_index().max(self.early_offer.map_or(0, |(index, _)| index + 1)).max(self.block_end_index)
     }
 
+    /// As [`Self::get_offered_end_index`], but includes a write for whose size this session has requested credit.
+    pub fn get_claimed_end_index(&self) -> u64 {
+        let has_credit_request = matches!(self.phase, Phase::AwaitingGrant | Phase::Granted);
+        self.get_offered_end_index().max(self.next_index() + u64::from(has_credit_request))
+    }
+
     pub fn is_awaiting_turn(&self) -> bool {
         self.turn == TurnState::Requested
     }
 
     /// Returns whether the server has reserved the link for the next request.
     pub fn has_grant(&self) -> bool {
-        self.phase == Phase::Granted || matches!(self.turn, TurnState::Granted { .. })
+        self.phase == Phase::Granted || self.content.has_grant() || matches!(self.turn, TurnState::Granted { .. })
     }
 
     pub fn poll_request(
@@ -168,7 +177,13 @@ impl Upload {
         let byte_limit = (self.credit_bytes as usize).min(self.offered_bytes + MAX_OFFER_BYTES);
         let mut envelopes = Vec::new();
         while self.next_index() < outbox.indexes().end && (self.offered_bytes < byte_limit || self.offered_bytes == 0) {
-            let envelope = outbox.read_envelope(storage, self.next_index())?;
+            let next_index = self.next_index();
+            let content = outbox.iter_contents(next_index..=next_index).next().filter(|_| !self.content.is_declined);
+            if content.is_some_and(|(_, (chunk_id, _))| !self.content.is_placed(chunk_id)) {
+                break;
+            }
+            let mut envelope = outbox.read_envelope(storage, next_index)?;
+            let chunk = content.and_then(|_| envelope.write.take_content());
             let write = &envelope.write;
             if self.phase == Phase::Granted {
                 self.phase = Phase::Ready;
@@ -180,13 +195,14 @@ impl Upload {
             } else if self.offered_bytes > 0 && self.offered_bytes + write.size_bytes() > byte_limit {
                 break;
             }
+            chunk.inspect(|chunk| self.content.claim_chunk(&chunk.id));
             envelopes.push(self.record_offer(envelope));
         }
         let has_backlog = self.next_index() < outbox.indexes().end;
         Ok(if !envelopes.is_empty() {
             Some(ClientRequest::Offer { envelopes, is_outbox_start, has_backlog })
         } else if has_backlog {
-            self.request_turn_if_useful(outbox, self.next_index(), self.offered_bytes / self.offered_sizes.len())
+            self.request_turn_if_useful(outbox, self.next_index(), self.offered_bytes / self.offered_sizes.len().max(1))
         } else {
             None
         })

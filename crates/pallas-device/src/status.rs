@@ -33,6 +33,9 @@ pub struct Status {
     pub saved_position: u64,
     /// The pending writes, and the saved ones that the server has not yet sealed.
     pub outbox_writes: u64,
+    /// The background uploads whose bytes have not all reached the server.
+    #[serde(default)]
+    pub background_uploads: u64,
     /// The outbox entries that were found damaged. Unless already saved, each is logged with the outcome `lost`.
     pub unreadable_writes: u64,
     /// Whether the server refuses this device because it is revoked or its invitation is void. It keeps its outbox.
@@ -112,6 +115,7 @@ impl Status {
         self.epoch = machine.epoch.into();
         self.saved_position = machine.saved_position.0;
         self.pending_writes = machine.pending_write_count;
+        self.background_uploads = machine.background_upload_count;
         self.outbox_writes = machine.outbox_write_count;
         self.unreadable_writes = machine.unreadable_write_count;
         self.is_revoked = machine.is_revoked;

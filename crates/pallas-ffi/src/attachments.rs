@@ -1,6 +1,10 @@
 //! Binary attachments.
 
-use pallas_device::{Answer, Attachment, AttachmentKey, Consistency, Source, WriteId, WritePosition};
+use std::time::Duration;
+
+use pallas_device::{
+    Answer, Attachment, AttachmentKey, Consistency, Page, PendingUpload, Receipt, Source, WriteId, WritePosition,
+};
 use tokio::sync::Mutex;
 
 use crate::device::Device;
@@ -30,6 +34,12 @@ struct Attachment {
     upload_id: String,
 }
 
+#[uniffi::remote(Record)]
+struct PendingUpload {
+    attachment: Attachment,
+    remaining_bytes: ByteCount,
+}
+
 #[derive(uniffi::Record)]
 pub struct AttachmentPage {
     items: Vec<Attachment>,
@@ -40,11 +50,61 @@ pub struct AttachmentPage {
     is_complete: bool,
 }
 
+impl From<Answer<Page<Attachment, String>>> for AttachmentPage {
+    fn from(Answer { value: page, source, position, is_complete, .. }: Answer<Page<Attachment, String>>) -> Self {
+        Self { items: page.items, next: page.next, source, position, is_complete }
+    }
+}
+
 #[uniffi::export(async_runtime = "tokio")]
 impl Device {
     /// Creates or replaces an attachment. Once the returned write is saved, so is every byte.
     pub async fn put_attachment(&self, key: AttachmentKey, content_type: String, data: Vec<u8>) -> Result<WriteId> {
         Ok(self.0.put_attachment(key, &content_type, &data).await?)
+    }
+
+    /// As `put_attachment`, but the device's later writes do not wait for the bytes. The returned write is only a
+    /// placeholder; `wait_attachment_saved` tells when the attachment is saved.
+    pub async fn put_attachment_in_background(
+        &self,
+        key: AttachmentKey,
+        content_type: String,
+        data: Vec<u8>,
+    ) -> Result<WriteId> {
+        Ok(self.0.put_attachment_in_background(key, &content_type, &data).await?)
+    }
+
+    /// Waits until the background upload that has returned `write_id` is saved. Returns nothing if it is still pending
+    /// after `timeout_ms`, and fails if it was cancelled or replaced.
+    #[uniffi::method(default(timeout_ms = 30000))]
+    pub async fn wait_attachment_saved(
+        &self,
+        key: AttachmentKey,
+        write_id: WriteId,
+        timeout_ms: u32,
+    ) -> Result<Option<Receipt>> {
+        Ok(self.0.wait_attachment_saved(&key, write_id, Duration::from_millis(timeout_ms.into())).await?)
+    }
+
+    /// Lists this device's uploads whose attachments are not saved yet.
+    pub async fn list_uploads(&self) -> Result<Vec<PendingUpload>> {
+        Ok(self.0.list_uploads().await?)
+    }
+
+    /// Ends one of `list_uploads` without its attachment. That frees its space, and the later writes proceed.
+    pub async fn cancel_upload(&self, upload_id: String) -> Result<()> {
+        Ok(self.0.cancel_upload(&upload_id).await?)
+    }
+
+    /// Lists the attachments of a record that any device is still uploading in the background.
+    #[uniffi::method(default(options = None))]
+    pub async fn list_placeholders(
+        &self,
+        collection: String,
+        id: String,
+        options: Option<ListOptions>,
+    ) -> Result<AttachmentPage> {
+        Ok(self.0.list_placeholders(&collection, &id, convert_options(options)).await?.into())
     }
 
     /// Starts an upload that takes its bytes in parts, and can be resumed after a restart.
@@ -77,9 +137,7 @@ impl Device {
         id: String,
         options: Option<ListOptions>,
     ) -> Result<AttachmentPage> {
-        let Answer { value: page, source, position, is_complete, .. } =
-            self.0.list_attachments(&collection, &id, convert_options(options)).await?;
-        Ok(AttachmentPage { items: page.items, next: page.next, source, position, is_complete })
+        Ok(self.0.list_attachments(&collection, &id, convert_options(options)).await?.into())
     }
 
     /// Returns the bytes from `offset` to the end of their chunk, or none at the end of the attachment.

@@ -32,6 +32,8 @@ pub struct Status {
     state: ConnectionState,
     epoch: u64,
     pending_writes: u64,
+    /// The background uploads whose bytes have not all reached the server.
+    background_uploads: u64,
     site: String,
     device: String,
     /// Whether the server has enough devices to save writes and confirm reads.
@@ -61,6 +63,7 @@ impl From<pallas_device::Status> for Status {
             state: status.state,
             epoch: status.epoch,
             pending_writes: status.pending_writes,
+            background_uploads: status.background_uploads,
             site: status.site.to_string(),
             device: status.device.to_string(),
             writable_collections: status.writable_collections.as_deref().map(Vec::from),

@@ -74,6 +74,12 @@ struct Options {
     /// Adds this many photos to the first case, and reports the costs of its manifest instead of the waits.
     #[arg(long)]
     photos: Option<usize>,
+    /// The photos of 200 kB that the site takes each day.
+    #[arg(long, default_value_t = 0)]
+    daily_photos: u64,
+    /// n / k of their stripes.
+    #[arg(long, default_value_t = ArchiveConfig::default().attachment_expansion)]
+    attachment_expansion: f64,
 }
 
 fn main() {

@@ -7,7 +7,7 @@ use pallas_wire::ids::{LogPoint, Member};
 use pallas_wire::quorum::Ensemble;
 use pallas_wire::register::Extent;
 
-use crate::attendance::{MINUTE, Seconds};
+use crate::attendance::{DAY, MINUTE, Seconds};
 use crate::site::{Event, Site, VOTER_ROUND_DURATION};
 
 /// Write availability is measured while at least this many devices are online.
@@ -15,6 +15,8 @@ const MIN_MEASURED_DEVICE_COUNT: usize = 9;
 
 /// A nomination with an absent member fails after one ping timeout, and all devices are tested in another.
 const NOMINATION_TIMEOUT: Seconds = 2;
+
+const DAILY_PHOTO_BYTES: u64 = 200_000;
 
 impl Site {
     /// A server evaluates its sets several times a second. Their inputs change only at these times.
@@ -93,6 +95,10 @@ impl Site {
 
     /// Saves everything that was written since the last batch.
     fn save_writes(&mut self) {
+        let [previous_count, count] =
+            [self.register.saved_at, self.get_time()].map(|time| time * self.daily_photo_count / DAY);
+        let position = WritePosition(self.register.saved.write.0 + 1);
+        self.workspace.add_attachments(position, (previous_count..count).map(|_| DAILY_PHOTO_BYTES));
         self.save_batch(1 + (self.get_time() - self.register.saved_at) * self.register.raw_bytes_per_second);
     }
 

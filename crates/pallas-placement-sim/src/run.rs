@@ -66,6 +66,7 @@ pub fn create_loaded_site(options: &Options, device_count: usize, stable_count: 
         merge_policy: options.merge_policy,
         scan_interval: std::time::Duration::from_secs(options.scan_seconds),
         max_expansion: options.max_expansion,
+        attachment_expansion: options.attachment_expansion,
         audit_interval: std::time::Duration::from_secs(options.audit_days * DAY),
         slice_stripe_count: options.slice_stripes,
         // Only the checks of the samples are read.
@@ -83,6 +84,7 @@ pub fn create_loaded_site(options: &Options, device_count: usize, stable_count: 
         site.save_batch(segment_bytes);
         site.run_until(site.get_time() + 10);
     }
+    site.daily_photo_count = options.daily_photos;
     site.register.raw_bytes_per_second = options.daily_growth.as_u64() / DAY;
     (0..day_count * DAY).step_by(SEAL_INTERVAL as usize).for_each(|delay| site.schedule_event(delay, Event::Seal));
     site

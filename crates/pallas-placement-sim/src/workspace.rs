@@ -83,7 +83,7 @@ impl Workspace {
             }
             Work::EncodeFragments { hash, data_count, indexes } => {
                 let content = StripeContent { hash, size: self.stripe_sizes[&hash] };
-                let fragment_size = Stripe { content, data_count, locations: Vec::new() }.fragment_size();
+                let fragment_size = Stripe::new(content, data_count, Vec::new()).fragment_size();
                 WorkOutput::Encoded { hash, fragments: vec![create_placeholder(fragment_size as usize); indexes.len()] }
             }
             Work::DigestFragments(lists) => {

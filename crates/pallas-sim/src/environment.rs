@@ -39,6 +39,7 @@ pub enum Situation {
     ImportCommitted,
     DrillPassed,
     ErasureLogged,
+    AttachmentPublished,
     ErasedRecordRecreated,
     ErasedFragmentsDeleted,
     WritesStalled,

@@ -3,6 +3,7 @@
 use pallas_server_core::archive::{ArchiveEffect, Work};
 use pallas_server_core::{Effect, StoreEffect};
 use pallas_wire::acceptor_message::AcceptorRequest;
+use pallas_wire::client_message::ClientReply;
 use pallas_wire::holder_message::HolderRequest;
 use pallas_wire::message::{ServerBody, ServerMessage};
 use pallas_wire::register::RegisterValue;
@@ -23,6 +24,10 @@ pub enum Phase {
     TailReplay,
     BatchAppend,
     BatchApplication,
+    ContentTurn,
+    ContentBuild,
+    ContentReport,
+    ContentRead,
     SealBuild,
     MergeBuild,
     StripePlacement,
@@ -52,6 +57,8 @@ impl Phase {
                     Self::SealBuild
                 }
                 Work::BuildSegment { .. } | Work::ReencryptSegment(_) => Self::MergeBuild,
+                Work::BuildContent { .. } => Self::ContentBuild,
+                Work::ReadContent(_) => Self::ContentRead,
                 Work::BuildMetadata(_) => Self::ManifestBuild,
                 _ => return None,
             },
@@ -69,6 +76,8 @@ impl Phase {
                     }
                     _ => return None,
                 },
+                ServerBody::Client(ClientReply::ContentTurnGranted { .. }) => Self::ContentTurn,
+                ServerBody::Client(ClientReply::ContentPlaced(_)) => Self::ContentReport,
                 ServerBody::Holder(HolderRequest::Read { .. }) => Self::StripePull,
                 ServerBody::Holder(HolderRequest::Store { .. }) => Self::StripePlacement,
                 ServerBody::Holder(HolderRequest::Delete { .. }) => Self::FragmentDeletion,

@@ -98,6 +98,8 @@ pub(crate) struct Settings {
     /// Added to the value of each write to a shared record.
     pub padding_bytes: usize,
     pub large_write_count: usize,
+    /// The requests about attachments that the apps still make.
+    pub upload_count: usize,
     pub fault_duration: Duration,
     pub fault_interval: Duration,
     /// A fault appears several times to be drawn more often.
@@ -115,6 +117,8 @@ pub(crate) struct Settings {
     /// Whether headquarters replaces the data key.
     pub has_rekeys: bool,
 }
+
+pub const MAX_UPLOAD_COUNT: usize = 40;
 
 impl Settings {
     pub fn has_ample_storage(&self) -> bool {
@@ -182,6 +186,7 @@ impl Settings {
             faults,
             forgetful_devices: index::sample(rng, device_count, FAULT_BOUND).into_vec(),
             destructible_devices: index::sample(rng, device_count, destructible_count).into_vec(),
+            upload_count: 0,
             ends_with_flood,
             has_backup,
             has_erasures: options.is_erasure_forced || seed.is_multiple_of(3),
@@ -189,6 +194,10 @@ impl Settings {
         };
         if seed % 4 < 2 {
             settings.archive.max_rekey_step_bytes = 2_000;
+        }
+        // Content gets no share of a small store.
+        if seed % 5 < 2 && settings.has_ample_storage() && settings.storage_cap_bytes.start >= 1 << 20 {
+            settings.upload_count = MAX_UPLOAD_COUNT;
         }
         if seed % 2 == 1 {
             settings.shrink_pages(seed);

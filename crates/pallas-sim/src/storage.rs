@@ -57,10 +57,12 @@ impl SimulatedStorage {
             cap_bytes: self.cap_bytes,
             free_bytes: 0,
             outbox_bytes: sum_bytes(&[Table::Outbox]),
+            content_bytes: sum_bytes(&[Table::Content]),
             tail_bytes: sum_bytes(&[Table::Tail]),
             cache_bytes: sum_bytes(&[Table::Cache, Table::Subscribed]),
         };
         let used_bytes = usage.outbox_bytes
+            + usage.content_bytes
             + usage.tail_bytes
             + usage.cache_bytes
             + sum_bytes(&[Table::Fragments, Table::FragmentStamps]);
@@ -138,7 +140,9 @@ impl SimulatedStorage {
     /// Lists the readable writes of the outbox. Each row starts with a version byte and the envelope.
     pub fn list_outbox(&self) -> Vec<WriteId> {
         let values = self.list_rows(Table::Outbox).into_iter().filter_map(|key| self.get(Table::Outbox, &key).ok()?);
-        values.filter_map(|value| Some(postcard::from_bytes::<Envelope>(value.get(1..)?).ok()?.write.id)).collect()
+        let has_chunk = |id: &str| matches!(self.get(Table::Content, format!("chunk/{id}").as_bytes()), Ok(Some(_)));
+        let writes = values.filter_map(|value| Some(postcard::from_bytes::<Envelope>(value.get(1..)?).ok()?.write));
+        writes.filter(|write| write.find_missing_content().is_none_or(has_chunk)).map(|write| write.id).collect()
     }
 
     pub fn has_fragment(&self, id: FragmentId) -> bool {

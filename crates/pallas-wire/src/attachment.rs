@@ -4,7 +4,7 @@ use pallas_codec::entry::{Operation, RecordKey};
 use pallas_codec::hash::Hash;
 use serde::{Deserialize, Serialize};
 
-use crate::collection::{ATTACHMENT_COLLECTION, CHUNK_COLLECTION};
+use crate::collection::{ATTACHMENT_COLLECTION, CHUNK_COLLECTION, PLACEHOLDER_COLLECTION};
 use crate::write::Change;
 
 pub const ATTACHMENT_CHUNK_BYTES: usize = 256 << 10;
@@ -47,6 +47,10 @@ impl AttachmentKey {
         }
     }
 
+    pub fn create_placeholder_key(&self) -> RecordKey {
+        RecordKey { collection: PLACEHOLDER_COLLECTION.into(), ..self.create_descriptor_key() }
+    }
+
     /// Returns the key under which an upload records its progress. The ids of its chunks add a slash and a number.
     pub fn create_progress_key(&self, upload_id: &str) -> RecordKey {
         RecordKey { collection: CHUNK_COLLECTION.into(), id: format!("{}\0{upload_id}", self.collection) }
@@ -54,9 +58,10 @@ impl AttachmentKey {
 }
 
 impl Attachment {
-    /// Returns `None` unless `value` is that of a descriptor or of a progress record under `key`.
+    /// Returns `None` unless `value` is that of a descriptor, a placeholder or a progress record under `key`.
     pub fn parse(key: &RecordKey, value: &[u8]) -> Option<Self> {
-        (key.collection == ATTACHMENT_COLLECTION || is_progress_key(key)).then(|| serde_json::from_slice(value).ok())?
+        (matches!(&*key.collection, ATTACHMENT_COLLECTION | PLACEHOLDER_COLLECTION) || is_progress_key(key))
+            .then(|| serde_json::from_slice(value).ok())?
     }
 
     pub fn create_change(&self, key: RecordKey) -> Change {

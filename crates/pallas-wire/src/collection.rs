@@ -9,6 +9,9 @@ pub const ATTACHMENT_COLLECTION: &str = "_attachments";
 /// Holds the chunks of attachments. Its values are raw bytes, not JSON.
 pub const CHUNK_COLLECTION: &str = "_attachment_chunks";
 
+/// Holds the newest background upload of an attachment until it is complete, under the id of its descriptor.
+pub const PLACEHOLDER_COLLECTION: &str = "_attachment_placeholders";
+
 /// Holds one record per resolved conflict, under the decimal position of the conflicting entry.
 pub const RESOLVED_CONFLICT_COLLECTION: &str = "_resolved_conflicts";
 
@@ -22,7 +25,7 @@ pub const ERASURE_COLLECTION: &str = "_erasures";
 pub const ORIGIN_COLLECTION: &str = "_salvage_origins";
 
 /// A scan of changes omits these collections unless it names one.
-pub const UNLISTED_COLLECTIONS: [&str; 2] = [CHUNK_COLLECTION, ORIGIN_COLLECTION];
+pub const UNLISTED_COLLECTIONS: [&str; 3] = [CHUNK_COLLECTION, ORIGIN_COLLECTION, PLACEHOLDER_COLLECTION];
 
 /// Returns whether `collection` holds the records, attachments or index definitions of apps, which can move to another site.
 pub fn is_portable_collection(collection: &str) -> bool {
@@ -34,7 +37,11 @@ pub fn is_portable_collection(collection: &str) -> bool {
 /// with the collection of its record and a NUL character, which no collection name contains.
 pub fn get_owning_collection(key: &pallas_codec::entry::RecordKey) -> &str {
     match key.id.split_once('\0') {
-        Some((collection, _)) if matches!(&*key.collection, ATTACHMENT_COLLECTION | CHUNK_COLLECTION) => collection,
+        Some((collection, _))
+            if matches!(&*key.collection, ATTACHMENT_COLLECTION | CHUNK_COLLECTION | PLACEHOLDER_COLLECTION) =>
+        {
+            collection
+        }
         _ => &key.collection,
     }
 }

@@ -83,6 +83,10 @@ pub enum Mutation {
     NoStripeQuarantine,
     /// A2: a successor does not list the stripes that the recovered batches name.
     UnlistedTailContent,
+    /// A4: a completion replaces a later placeholder, upload or deletion.
+    CompletionOverridesLaterWrite,
+    /// A4: the writes of a background upload state the markers that the device has learned of since its placeholder.
+    CompletionKnowsLaterErasure,
     /// T5: the result of a merge replaces its inputs although it survives fewer losses.
     NoMergeMargin,
     /// E4: a write from before an erasure keeps its value.
@@ -157,6 +161,7 @@ pub enum RareState {
     UnsealedContentPulled,
     TailCutAtLostContent,
     ContentSalvaged,
+    BackgroundUploadCompleted,
     AuditFoundLoss,
     JobAbandoned,
     LocalStripeReplaced,

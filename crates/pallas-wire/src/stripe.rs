@@ -62,9 +62,17 @@ pub struct Stripe {
     /// k: the number of fragments that decode the stripe.
     pub data_count: u8,
     pub locations: Vec<FragmentLocation>,
+    /// Whether it holds chunks of attachments, which get fewer fragments. It is stored as the list that has the stripe.
+    #[serde(skip)]
+    pub is_attachment: bool,
 }
 
 impl Stripe {
+    /// Returns a stripe that is no attachment.
+    pub fn new(content: StripeContent, data_count: u8, locations: Vec<FragmentLocation>) -> Self {
+        Self { content, data_count, locations, is_attachment: false }
+    }
+
     pub fn hash(&self) -> Hash {
         self.content.hash
     }
@@ -138,7 +146,7 @@ mod tests {
 
     fn create_stripe(data_count: u8, holders: &[u8]) -> Stripe {
         let locations = (0..).zip(holders).map(|(index, &id)| FragmentLocation { holder: HolderId([id; 8]), index });
-        Stripe { content: StripeContent { hash: Hash::default(), size: 1 }, data_count, locations: locations.collect() }
+        Stripe::new(StripeContent { hash: Hash::default(), size: 1 }, data_count, locations.collect())
     }
 
     #[test]

@@ -157,6 +157,11 @@ impl Acceptor {
         self.membership.as_ref().map(|membership| &membership.revocations)
     }
 
+    /// Returns `None` until the device has met a server.
+    pub fn find_format_level(&self) -> Option<pallas_wire::compatibility::FormatLevel> {
+        self.membership.as_ref().map(|membership| membership.format_level)
+    }
+
     pub fn is_voter(&self) -> bool {
         self.membership.as_ref().is_some_and(|membership| membership.is_voter(&self.member()))
     }

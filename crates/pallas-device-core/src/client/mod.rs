@@ -3,6 +3,7 @@
 mod access;
 mod ages;
 mod app_reads;
+mod background;
 mod deletions;
 mod erasure;
 mod following;
@@ -26,6 +27,7 @@ mod site_space;
 mod snapshots;
 mod subscriber;
 mod subscription_reads;
+mod uploads;
 mod view;
 mod writes;
 
@@ -44,6 +46,7 @@ use rand::Rng;
 use self::access::ReadAccess;
 use self::ages::SubscriptionAges;
 use self::app_reads::AppRead;
+use self::background::BackgroundUploads;
 use self::erasure::ErasurePoll;
 use self::following::Following;
 use self::held_attachments::HeldAttachments;
@@ -57,6 +60,7 @@ use self::reads::Reads;
 use self::release::WriteRelease;
 use self::snapshots::Snapshots;
 use self::subscription_reads::SubscriptionRead;
+pub use self::uploads::PendingUpload;
 use super::cache::{Cache, FirstReads};
 use super::idempotency::IdempotencyKeys;
 use super::outbox::Outbox;
@@ -73,6 +77,7 @@ pub struct Client {
     identity: Peer,
     access: ReadAccess,
     outbox: Outbox,
+    pub(crate) background: BackgroundUploads,
     release: Option<WriteRelease>,
     missing_writes: MissingWrites,
     first_reads: FirstReads,
@@ -125,6 +130,7 @@ impl Client {
             idempotency_keys: IdempotencyKeys::load(storage)?,
             offered_end_index: outbox.indexes().end,
             missing_writes: MissingWrites::load(storage, &outbox)?,
+            background: BackgroundUploads::load(storage, &outbox)?,
             outbox,
             release: None,
             overlay: Overlay::default(),
@@ -178,6 +184,7 @@ impl Client {
             site_space: self.get_site_space(),
             saved_position: self.get_saved_position(),
             pending_write_count: pending_indexes.end - pending_indexes.start,
+            background_upload_count: self.background.count_uploads() as u64,
             outbox_write_count: indexes.end - indexes.start,
             unreadable_write_count: self.outbox.unreadable_count,
             is_revoked: self.access.is_revoked(),
@@ -208,7 +215,9 @@ impl Client {
             self.missing_writes = MissingWrites::start_generation(storage, &self.outbox)?;
             self.overlay = Overlay::default();
         }
-        self.session = Some(Session::new(Upload::new(&self.outbox, self.offered_end_index)));
+        let mut upload = Upload::new(&self.outbox, self.offered_end_index);
+        upload.content.is_declined = self.legacy_server.is_some();
+        self.session = Some(Session::new(upload));
         Ok(())
     }
 
@@ -276,7 +285,9 @@ impl Client {
                 session.upload.prepare_block(storage, &self.outbox, max_bytes)?
             }
             ClientReply::TurnGranted { max_bytes } => session.upload.handle_turn_grant(max_bytes),
-            ClientReply::ContentTurnGranted { .. } | ClientReply::ContentPlaced(_) | ClientReply::ContentDeclined => {}
+            ClientReply::ContentTurnGranted { max_bytes } => session.upload.content.handle_grant(max_bytes),
+            ClientReply::ContentPlaced(chunk_ids) => session.upload.content.handle_placement(chunk_ids),
+            ClientReply::ContentDeclined => session.upload.content.is_declined = true,
             ClientReply::SetPace { number, pace } => session.gate.set_pace(number, pace),
             ClientReply::Logged { receipts } => {
                 self.missing_writes.record_receipts(storage, &receipts)?;
@@ -334,6 +345,8 @@ impl Client {
         let read_deadline = self.expire_reads(now, storage)?;
         let subscription_read_deadline = self.finish_subscription_reads(now, storage)?;
         let release_deadline = self.release_sealed_writes(storage)?.then_some(now);
+        self.advance_background_uploads(storage)?;
+        self.send_content(storage)?;
         self.start_due_purge(storage)?;
         let poll_deadline = self.poll_subscriptions(now, storage)?;
         self.update_ages(now, storage)?;
@@ -369,6 +382,7 @@ impl Client {
             while is_upload_due && let Some(request) = session.upload.poll_request(storage, &self.outbox)? {
                 session.requests.push(request);
             }
+            self.outbox.record_offers(storage, session.upload.get_claimed_end_index())?;
             if is_watching {
                 session.watch_next_saved_write();
             }

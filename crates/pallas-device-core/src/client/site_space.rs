@@ -35,7 +35,9 @@ impl Client {
     }
 
     fn get_unclaimed_bytes(&self, space: SiteSpace) -> u64 {
-        space.attachment_free_bytes.saturating_sub(self.outbox.sum_pending_bulk_bytes())
+        space
+            .attachment_free_bytes
+            .saturating_sub(self.outbox.sum_pending_bulk_bytes() + self.background.sum_remaining_bytes())
     }
 }
 

@@ -3,7 +3,6 @@
 use itertools::Either;
 use pallas_codec::entry::{Operation, RecordKey, WriteId, WritePosition};
 use pallas_model::record::validate_change;
-use pallas_wire::attachment::is_progress_key;
 use pallas_wire::collection::is_reserved_collection;
 use pallas_wire::envelope::WriteContext;
 use pallas_wire::query::{MAX_PAGE_BYTES, MAX_PAGE_ITEMS, Page};
@@ -50,10 +49,9 @@ impl Client {
         let write = self.outbox.create_write(time_ms, changes);
         self.check_large_write(&write)?;
         self.trim_history(storage)?;
-        let is_stored = self.leaves_record_reserve(storage, &write)
-            && self.outbox.append_write(storage, &write, context, |storage| {
-                digests.map_or(Ok(true), |digests| self.idempotency_keys.record_write(storage, digests, write.id))
-            })?;
+        let is_stored = self.outbox.append_write(storage, &write, context, |storage| {
+            digests.map_or(Ok(true), |digests| self.idempotency_keys.record_write(storage, digests, write.id))
+        })?;
         self.is_last_write_too_large = !is_stored
             && storage.available_bytes(Table::Outbox) >= MIN_USABLE_OUTBOX_BYTES
             && write.size_bytes() as u64 > self.outbox.sum_pending_bulk_bytes().max(MIN_USABLE_OUTBOX_BYTES);
@@ -61,24 +59,23 @@ impl Client {
         if !is_stored {
             return Err(ClientError::StorageFull);
         }
+        self.retain_attached_deletions(storage, &write)?;
+        Ok(write.id)
+    }
+
+    /// Keeps the deletions of the records to which `write` adds attachments, because they hide those.
+    pub(super) fn retain_attached_deletions(
+        &mut self,
+        storage: &mut dyn Storage,
+        write: &Write,
+    ) -> Result<(), StorageError> {
         for key in write.changes.iter().filter_map(|change| parse_record_key(&change.key, &change.value)) {
             let record = self.cache.load_entry(storage, &key)?;
             if record.is_deleted {
                 self.retain_deletion(storage, &record)?;
             }
         }
-        Ok(write.id)
-    }
-
-    /// Online, the next part of an upload waits for a seal instead of taking the last eighth of the outbox. If the server
-    /// is lost, the saved parts stay there, and the app still needs space for its records.
-    fn leaves_record_reserve(&self, storage: &dyn Storage, write: &Write) -> bool {
-        let progress = write.changes.iter().find(|change| is_progress_key(&change.key));
-        let Some(progress) = progress.filter(|_| self.session.is_some() && write.is_bulk()) else { return true };
-        // The first write of an upload has no chunk, and the outbox has two copies of each.
-        let part_count = self.outbox.keys.find_by_key(&progress.key, 0).skip(1).count() as u64;
-        let part_bytes = 2 * write.size_bytes() as u64;
-        part_count == 0 || storage.available_bytes(Table::Outbox) >= part_bytes + part_count * part_bytes / 8
+        Ok(())
     }
 
     /// Tells the server what the app has seen of each record, which decides whether a change is a conflict. Returns
@@ -98,7 +95,7 @@ impl Client {
     }
 
     /// Returns `None` if the device has lost the version.
-    fn find_read_version(
+    pub(super) fn find_read_version(
         &mut self,
         storage: &mut dyn Storage,
         key: &RecordKey,
@@ -153,22 +150,6 @@ impl Client {
     ) -> Result<CacheEntry, StorageError> {
         let mut entry = self.cache.load_entry(storage, key)?;
         self.overlay.apply_outbox(storage, &self.outbox, &mut entry).map(|()| entry)
-    }
-
-    /// Replaces each part that no server has been offered with the `deletion` of its upload's progress.
-    pub(crate) fn discard_unsent_parts(
-        &mut self,
-        storage: &mut dyn Storage,
-        deletion: &Change,
-    ) -> Result<(), StorageError> {
-        // A session may have requested credit for the size of its next write.
-        let session_index = self
-            .session
-            .as_ref()
-            .map_or(0, |session| session.upload.get_offered_end_index().max(session.upload.next_index()) + 1);
-        let indexes =
-            Vec::from_iter(self.outbox.keys.find_by_key(&deletion.key, self.offered_end_index.max(session_index)));
-        indexes.into_iter().try_for_each(|index| self.outbox.replace_changes(storage, index, deletion))
     }
 
     /// Drops the oldest receipts and idempotency keys, faster than writes add them, while they crowd out the outbox.

@@ -76,6 +76,12 @@ impl KeyIndex {
             .copied()
     }
 
+    /// Returns the keys of `collection` that any write changes.
+    pub fn list_keys(&self, collection: &str) -> Vec<RecordKey> {
+        let ids = self.collections.get(collection).into_iter().flat_map(|index| &index.by_id).map(|(id, _)| id);
+        ids.dedup().map(|id| RecordKey { collection: collection.into(), id: id.to_string() }).collect()
+    }
+
     /// Yields the key of each change with the index of its write.
     pub fn iter_changes(&self) -> impl Iterator<Item = (RecordKey, u64)> {
         self.collections.iter().flat_map(|(name, collection)| {

@@ -3,6 +3,7 @@
 //! Every write of a store has an *outbox index*, which counts across producers. Only small indexes stay in memory, so
 //! a long backlog costs storage but little memory.
 
+mod content;
 mod context;
 mod key_index;
 mod legacy;
@@ -18,12 +19,13 @@ use std::ops::Range;
 
 use pallas_codec::entry::{Operation, Outcome, ProducerId, WriteId, WritePosition};
 use pallas_codec::versioned::{Format, migrate};
-use pallas_wire::collection::{CHUNK_COLLECTION, RESOLVED_CONFLICT_COLLECTION};
+use pallas_wire::collection::{CHUNK_COLLECTION, PLACEHOLDER_COLLECTION, RESOLVED_CONFLICT_COLLECTION};
 use pallas_wire::envelope::{Envelope, WriteContext};
 use pallas_wire::ids::Epoch;
 use pallas_wire::write::{Change, Receipt, Write};
 use serde::{Deserialize, Serialize};
 
+pub(super) use self::content::{ChunkSummary, delete_chunk, has_chunk, list_chunk_ids, load_chunk, store_chunk};
 use self::context::{ContextRow, FirstSession};
 use self::key_index::KeyIndex;
 use self::legacy::LegacyWrites;
@@ -110,6 +112,11 @@ pub(super) struct Outbox {
     pub rejected_indexes: BTreeSet<u64>,
     /// The sizes of the bulk writes, by index.
     bulk_sizes: BTreeMap<u64, u64>,
+    /// The content of those that have some.
+    contents: BTreeMap<u64, ChunkSummary>,
+    /// No bulk write at or above this index has been offered.
+    offer_mark: u64,
+    stored_offer_mark: Option<u64>,
     /// The number of entries that were unreadable when the outbox was loaded.
     pub unreadable_count: u64,
     /// Whether the head was missing or corrupt, so that indexes may have restarted.
@@ -174,9 +181,20 @@ impl Outbox {
         let index = self.head.end_index;
         let untagged_producers =
             (write.id.sequence == 1).then(|| self.producers.find_untagged(self.producer)).flatten();
-        let envelope =
+        let mut envelope =
             Envelope { outbox_id: Some(self.context.outbox_id), context, untagged_producers, write: write.clone() };
-        if !(try_store_envelope(storage, index, &envelope)? && store_related_rows(storage)?) {
+        // A chunk that replaces one of an earlier write stays in its envelope.
+        let is_first = write.find_content().is_some_and(|chunk| self.find_chunk_owner(&chunk.key.id).is_none());
+        let chunk = is_first.then(|| envelope.write.take_content()).flatten();
+        let store_content = |storage: &mut dyn Storage| match chunk.as_ref().map(|chunk| store_chunk(storage, chunk)) {
+            Some(Err(StorageError::Full)) => Ok(false),
+            result => result.transpose().map(|_| true),
+        };
+        if !(try_store_envelope(storage, index, &envelope)? && store_content(storage)?) {
+            return storage.delete(Table::Outbox, &index.to_be_bytes()).map(|()| false);
+        }
+        if !store_related_rows(storage)? {
+            chunk.iter().try_for_each(|chunk| delete_chunk(storage, &chunk.id))?;
             return storage.delete(Table::Outbox, &index.to_be_bytes()).map(|()| false);
         }
         if write.id.sequence == 1 {
@@ -184,6 +202,7 @@ impl Outbox {
         }
         self.index_write(index, write);
         self.head = Head { end_index: index + 1, last_write_id: Some(write.id), ..self.head };
+        self.record_offers(storage, 0)?;
         self.store_head(storage).map(|()| true)
     }
 
@@ -269,6 +288,7 @@ impl Outbox {
             let key_digests = (!write.changes.is_empty()).then(|| KeyDigests::compute(write));
             store_receipt_row(storage, index, &ReceiptRow { generation: self.head.generation, receipt, key_digests })?;
         }
+        self.delete_content(storage, index)?;
         write.changes.iter().for_each(|change| self.keys.remove(change, index));
         self.saved_results.pop_front();
         self.bulk_sizes.remove(&index);
@@ -283,6 +303,7 @@ impl Outbox {
     fn index_write(&mut self, index: u64, write: &Write) {
         self.producers.insert(index, write.id);
         self.bulk_sizes.extend(write.is_bulk().then(|| (index, write.size_bytes() as u64)));
+        self.contents.extend(write.find_content().map(|chunk| (index, (chunk.key.id.clone(), chunk.value.len()))));
         write.changes.iter().for_each(|change| self.keys.insert(change, index));
     }
 
@@ -295,12 +316,18 @@ impl Outbox {
 pub(super) fn lacks_read_version(change: &Change) -> bool {
     change.if_version.or(change.read_version).is_none()
         && change.operation != Operation::Increment
-        && !matches!(&*change.key.collection, CHUNK_COLLECTION | RESOLVED_CONFLICT_COLLECTION)
+        && !matches!(&*change.key.collection, CHUNK_COLLECTION | PLACEHOLDER_COLLECTION | RESOLVED_CONFLICT_COLLECTION)
 }
 
 fn load_entry(storage: &dyn Storage, index: u64) -> Result<Option<EntryRow>, StorageError> {
     let decode = |encoded: &[u8]| ENTRY_FORMAT.decode_migrating(encoded, &[migrate::<Write, EntryRow>]);
-    Ok(load_row_with(storage, Table::Outbox, &index.to_be_bytes(), decode)?.filter(|row| {
+    let mut row = load_row_with(storage, Table::Outbox, &index.to_be_bytes(), decode)?;
+    if let Some(EntryRow::Envelope(envelope)) = &mut row
+        && !content::load_content(storage, &mut envelope.write)?
+    {
+        return Ok(None);
+    }
+    Ok(row.filter(|row| {
         let write = row.get_write();
         is_possible_id(index, write.id)
             && write.predecessor().is_none_or(|id| index > 0 && is_possible_id(index - 1, id))

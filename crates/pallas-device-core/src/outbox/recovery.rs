@@ -39,6 +39,7 @@ impl Outbox {
         outbox.index_entries(storage, rng)?;
         outbox.load_released_ids(storage)?;
         outbox.load_receipts(storage)?;
+        outbox.load_offer_mark(storage)?;
         if let Some(last_index) = outbox.indexes().last() {
             outbox.head.last_write_id = Some(outbox.get_write_id(last_index));
         }

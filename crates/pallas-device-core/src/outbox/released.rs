@@ -69,6 +69,7 @@ impl Outbox {
         let mut envelope = self.read_envelope(storage, index)?;
         let replaced = std::mem::replace(&mut envelope.write.changes, vec![change.clone()]);
         if replaced.iter().any(|other| other.key == change.key) && try_store_envelope(storage, index, &envelope)? {
+            self.delete_content(storage, index)?;
             replaced.iter().for_each(|change| self.keys.remove(change, index));
             self.bulk_sizes.remove(&index);
             self.clear_split_batches();

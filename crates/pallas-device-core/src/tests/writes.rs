@@ -1,8 +1,7 @@
 use pallas_codec::entry::Operation::{Increment, Put};
 use pallas_codec::entry::Outcome;
-use pallas_wire::attachment::{ATTACHMENT_CHUNK_BYTES, Attachment, AttachmentKey};
 use pallas_wire::client_message::ClientRequest;
-use pallas_wire::write::{Change, Write};
+use pallas_wire::write::Write;
 use serde_json::json;
 
 use super::fixture::{CREDIT_BYTES, Fixture, create_change};
@@ -99,27 +98,4 @@ fn pending_and_rejected_writes_are_listed_in_pages() {
     fixture.seal_log();
     assert_eq!(list_ids(&fixture, WriteFilter::Pending, None), (vec![], None));
     assert_eq!(list_ids(&fixture, WriteFilter::Rejected, None), (vec![write_ids[0]], None));
-}
-
-#[test]
-fn the_saved_parts_of_an_upload_leave_space_for_offline_writes() {
-    let mut fixture = Fixture::create_online();
-    fixture.storage.capacity_bytes = Some(20 * (ATTACHMENT_CHUNK_BYTES as u64 + 500));
-    let attachment = Attachment {
-        key: AttachmentKey::new("cards", "1", "scan"),
-        content_type: "image/png".into(),
-        size: 0,
-        upload_id: "00".repeat(16),
-    };
-    let mut submit_part = |index| {
-        let chunk_key = attachment.create_chunk_key(index * ATTACHMENT_CHUNK_BYTES);
-        let chunk = Change::new(chunk_key, Put, vec![1; ATTACHMENT_CHUNK_BYTES]);
-        fixture.submit_changes(vec![chunk, attachment.create_change(attachment.create_progress_key())])
-    };
-    let part_count = (0..).take_while(|&index| submit_part(index).is_ok()).count();
-    assert!(part_count >= 12, "{part_count} parts");
-    fixture.disconnect();
-    for index in 0..300 {
-        fixture.submit_write(&index.to_string(), Put, json!({"note": "x".repeat(1000)}));
-    }
 }

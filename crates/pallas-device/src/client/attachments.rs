@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use pallas_codec::entry::{Operation, RecordKey, WriteId, WritePosition};
 use pallas_codec::hash::Hash;
-use pallas_device_core::recent_uploads::load_upload_state;
+use pallas_device_core::recent_uploads::{load_upload_state, store_completion};
 use pallas_device_core::{
     ClientError, Consistency, Read, ReadValue, RecordView, Source, UploadPart, UploadState, UploadStep,
 };
@@ -39,6 +39,17 @@ pub struct AttachmentUpload {
     /// The end offset and hash of each chunk that a failed or cancelled call may have stored.
     attempted_chunks: BTreeSet<(usize, Hash)>,
     idempotent_request: Option<Box<IdempotentRequest>>,
+    order: UploadOrder,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum UploadOrder {
+    /// The device's later writes wait for the upload.
+    #[default]
+    Ordered,
+    Background,
+    /// As `Ordered`, although the app has asked for the background, which the site's format level lacks.
+    Fallback,
 }
 
 #[derive(Clone)]
@@ -64,8 +75,8 @@ impl Drop for AbortGuard {
 
 impl AttachmentUpload {
     fn new(device: Device, stored: UploadState) -> Self {
-        let (buffer, declared_bytes, attempted_chunks, idempotent_request) = Default::default();
-        Self { device, stored, buffer, declared_bytes, attempted_chunks, idempotent_request }
+        let (buffer, declared_bytes, attempted_chunks, idempotent_request, order) = Default::default();
+        Self { device, stored, buffer, declared_bytes, attempted_chunks, idempotent_request, order }
     }
 
     /// The `upload_id` for [`Device::resume_attachment`].
@@ -137,10 +148,19 @@ impl AttachmentUpload {
             Ok(()) => self.end_upload(UploadStep::FinishUnlessSuperseded).await.map_err(Error::from),
             Err(error) => Err(error),
         };
-        if result.is_err() && !self.is_repeated() {
+        if result.is_err() && !self.is_repeated() && self.stored.final_write.is_none() {
             // If this write fails too, the upload expires instead.
-            _ = self.end_upload(UploadStep::Abort).await;
+            _ = self.submit_buffer(UploadStep::Abort).await;
         }
+        result
+    }
+
+    /// Appends `data`, and finishes or aborts the upload, also if the call is cancelled.
+    pub(super) async fn finish_with_bytes(mut self, data: &[u8]) -> Result<WriteId, ClientError> {
+        let mut guard = AbortGuard(Some(self.clone()));
+        let result = self.append_bytes(data).await;
+        let result = self.finish_or_abort(result).await;
+        guard.0 = None;
         result
     }
 
@@ -159,6 +179,7 @@ impl AttachmentUpload {
         let request = self.idempotent_request.as_ref().filter(|_| step.is_finish());
         UploadPart {
             step,
+            is_background: self.order == UploadOrder::Background,
             attachment: Attachment { size: self.stored_bytes(), ..self.stored.attachment.clone() },
             chunk: self.buffer.clone().into(),
             time_ms: get_time_ms(),
@@ -169,9 +190,17 @@ impl AttachmentUpload {
     async fn submit_buffer(&mut self, step: UploadStep) -> Result<(), ClientError> {
         let (part, is_repeated) = (self.create_part(step), self.is_repeated());
         let attachment = part.attachment.clone();
-        let submit_part = move |engine: &mut Engine| match is_repeated {
-            true => engine.machine.find_repeated_upload(&engine.store, &part),
-            false => engine.machine.submit_upload_part(&mut engine.store, part),
+        let is_own_completion = self.order == UploadOrder::Fallback && step.is_finish();
+        let submit_part = move |engine: &mut Engine| {
+            if is_repeated {
+                return engine.machine.find_repeated_upload(&engine.store, &part);
+            }
+            let (attachment, time_ms) = (part.attachment.clone(), part.time_ms);
+            let final_write = engine.machine.submit_upload_part(&mut engine.store, part)?;
+            if let Some(write_id) = final_write.filter(|_| is_own_completion) {
+                store_completion(&mut engine.store, write_id, UploadState { attachment, final_write }, time_ms)?;
+            }
+            Ok(final_write)
         };
         let final_write = self.device.call_when_space_is_free(true, submit_part).await?;
         if step.is_finish() && final_write.is_none() {
@@ -191,12 +220,7 @@ impl Device {
         content_type: &str,
         data: &[u8],
     ) -> Result<WriteId, ClientError> {
-        let mut upload = self.begin_sized_attachment(key, content_type, data.len(), None).await?;
-        let mut guard = AbortGuard(Some(upload.clone()));
-        let result = upload.append_bytes(data).await;
-        let result = upload.finish_or_abort(result).await;
-        guard.0 = None;
-        result
+        self.begin_sized_attachment(key, content_type, data.len(), None, false).await?.finish_with_bytes(data).await
     }
 
     /// Starts an upload that takes its bytes in parts, and can be resumed after a restart.
@@ -205,17 +229,19 @@ impl Device {
         key: AttachmentKey,
         content_type: &str,
     ) -> Result<AttachmentUpload, ClientError> {
-        self.begin_sized_attachment(key, content_type, 0, None).await
+        self.begin_sized_attachment(key, content_type, 0, None, false).await
     }
 
     /// Like [`Self::begin_attachment`], but fails before it writes anything unless `min_size` bytes can be stored.
     /// An upload with a repeated `idempotency_key` writes nothing, and finishes with the write of the first.
+    /// With `is_background` it is one of [`Self::put_attachment_in_background`], and cannot be resumed.
     pub async fn begin_sized_attachment(
         &self,
         key: AttachmentKey,
         content_type: &str,
         min_size: usize,
         idempotency_key: Option<String>,
+        is_background: bool,
     ) -> Result<AttachmentUpload, ClientError> {
         create_valid_descriptor_key(&key)?;
         ClientError::check_limit("bytes in its content type", content_type.len(), MAX_NAME_BYTES)?;
@@ -223,6 +249,10 @@ impl Device {
         let attachment = Attachment { key, content_type: content_type.into(), size: 0, upload_id };
         let stored = UploadState { attachment, final_write: None };
         let mut upload = AttachmentUpload::new(self.clone(), stored);
+        if is_background {
+            let is_supported = self.call_engine(|engine| Ok(engine.machine.supports_background_uploads())).await?;
+            upload.order = if is_supported { UploadOrder::Background } else { UploadOrder::Fallback };
+        }
         if let Some(key) = idempotency_key {
             let create_request = move |engine: &mut Engine| {
                 let is_repeated = engine.machine.has_idempotency_key(&engine.store, &key)?;
@@ -284,6 +314,9 @@ impl Device {
         consistency: Consistency,
     ) -> Result<Answer<Option<Attachment>>, ClientError> {
         let descriptor_key = create_valid_descriptor_key(key)?;
+        if let Some(answer) = self.find_background_upload(key, consistency).await? {
+            return Ok(answer);
+        }
         let id = &descriptor_key.id;
         let get_descriptor = |reader: Self| async move { reader.get(ATTACHMENT_COLLECTION, id, consistency).await };
         let (answer, deferred_reads) =
@@ -305,6 +338,28 @@ impl Device {
         let answer = answer.try_map(|record| record.map(parse_descriptor).transpose())?;
         deferred_reads.record_reads().await;
         Ok(answer)
+    }
+
+    /// The author of a background upload reads it like a pending write.
+    async fn find_background_upload(
+        &self,
+        key: &AttachmentKey,
+        consistency: Consistency,
+    ) -> Result<Option<Answer<Option<Attachment>>>, ClientError> {
+        let key = key.clone();
+        let find_upload = move |engine: &mut Engine| {
+            let Some(upload) = engine.machine.find_background_upload(&key) else { return Ok(None) };
+            Ok((!engine.machine.is_record_deleted(&mut engine.store, &key.create_record_key())?).then_some(upload))
+        };
+        let upload = if consistency == Consistency::Confirmed { None } else { self.call_engine(find_upload).await? };
+        let (position, cursor) = Default::default();
+        Ok(upload.map(|upload| Answer {
+            value: Some(upload),
+            source: Source::Local,
+            position,
+            cursor,
+            is_complete: true,
+        }))
     }
 
     /// Lists the descriptors of a record's attachments, in the order of their names.
@@ -398,6 +453,12 @@ impl Device {
         if offset >= attachment.size {
             return Ok(Bytes::new());
         }
+        let own = attachment.clone();
+        let read_own =
+            move |engine: &mut Engine| Ok(engine.machine.read_background_chunk(&engine.store, &own, offset)?);
+        if let Some(chunk) = self.call_engine(read_own).await? {
+            return Ok(chunk.slice(offset % ATTACHMENT_CHUNK_BYTES..));
+        }
         // A chunk never changes, so a stale copy is as good as a confirmed one.
         let chunk = self.get(CHUNK_COLLECTION, &attachment.create_chunk_key(offset).id, Consistency::Stale).await?;
         match (chunk.value, offset % ATTACHMENT_CHUNK_BYTES) {
@@ -409,7 +470,7 @@ impl Device {
     }
 }
 
-fn validate_record_key(collection: &str, id: &str) -> Result<(), ClientError> {
+pub(super) fn validate_record_key(collection: &str, id: &str) -> Result<(), ClientError> {
     refuse_reserved_collection(collection)?;
     Ok(validate_key(&create_key(collection, id))?)
 }
@@ -422,7 +483,7 @@ fn create_valid_descriptor_key(key: &AttachmentKey) -> Result<RecordKey, ClientE
     Ok(key.create_descriptor_key())
 }
 
-fn parse_descriptor<T: serde::de::DeserializeOwned>(record: RecordView) -> Result<T, ClientError> {
+pub(super) fn parse_descriptor<T: serde::de::DeserializeOwned>(record: RecordView) -> Result<T, ClientError> {
     serde_json::from_slice(&record.value)
         .map_err(|error| ClientError::NotFound(format!("the attachment's descriptor is invalid: {error}")))
 }

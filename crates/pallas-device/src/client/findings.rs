@@ -122,6 +122,9 @@ fn add_device_findings(status: &Status, waiting_write: Option<String>, mut findi
                 ])
             });
         }
+        if status.background_uploads > 0 {
+            first.details.push(format!("Still uploading: {}.", format_count(status.background_uploads, "attachment")));
+        }
         if status.pending_writes > 0 {
             first.details.push(format!("Waiting on this device: {}.", format_count(status.pending_writes, "change")));
         }

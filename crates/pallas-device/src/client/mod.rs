@@ -9,6 +9,7 @@ mod indexes;
 mod reads;
 #[cfg(test)]
 mod tests;
+mod uploads;
 mod writes;
 
 use std::sync::Arc;

@@ -126,7 +126,9 @@ impl Device {
         let deadline = Instant::now() + if is_chunk { CHUNK_SEAL_TIMEOUT } else { RECORD_SEAL_TIMEOUT };
         loop {
             // An app may fill the outbox with chunks before the link has saved the first.
-            let is_uploading = |status: &Status| is_chunk && status.pending_writes > 0 && !status.is_waiting_for_space;
+            let is_uploading = |status: &Status| {
+                is_chunk && status.pending_writes + status.background_uploads > 0 && !status.is_waiting_for_space
+            };
             // The seal may release every saved write between the refusal and the second look at the status.
             let awaits_seal = |status: &Status| {
                 status.has_quorum && (status.outbox_writes > status.pending_writes || is_uploading(status))

@@ -117,7 +117,7 @@ impl Store {
         StorageStatus {
             cap_bytes: quota.cap_bytes,
             used_bytes: quota.get_used_bytes(),
-            outbox_bytes: quota.sum_table_bytes(&[Table::Outbox]),
+            outbox_bytes: quota.sum_table_bytes(&[Table::Outbox, Table::Content]),
             cache_bytes: quota.sum_table_bytes(&[Table::Cache, Table::Subscribed, Table::LiveRecords]),
             fragment_bytes: quota.sum_table_bytes(&[Table::Tail, Table::Fragments, Table::FragmentStamps]),
             fsync_count: self.files.counters.fsync_count.get(),
@@ -180,9 +180,11 @@ impl Storage for Store {
     }
 
     fn delete(&mut self, table: Table, key: &[u8]) -> Result<(), StorageError> {
-        if table == Table::Outbox {
+        if matches!(table, Table::Outbox | Table::Content) {
             let excess_bytes = self.get_quota().get_usage().get_excess_outbox_bytes();
             self.released_bytes += excess_bytes.min(self.log.measure_stored_row(table, key));
+        }
+        if table == Table::Outbox {
             self.released_key = Some(key.to_vec());
         }
         self.log.delete(table, key)

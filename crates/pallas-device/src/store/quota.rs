@@ -102,7 +102,7 @@ impl Quota {
         }
         let (usage, disk_bytes) = (self.get_usage(), self.free_disk_bytes.saturating_sub(MIN_FREE_DISK_BYTES));
         let share_bytes = usage.get_outbox_share_bytes().min((disk_bytes / 2).max(MIN_OUTBOX_BYTES));
-        share_bytes.saturating_sub(usage.outbox_bytes).min(disk_bytes)
+        share_bytes.saturating_sub(usage.sum_charged_outbox_bytes()).min(disk_bytes)
     }
 
     pub fn has_excess_history(&self) -> bool {
@@ -119,6 +119,7 @@ impl Quota {
             cap_bytes: self.cap_bytes.min(self.get_used_bytes() + free_bytes),
             free_bytes,
             outbox_bytes: self.sum_table_bytes(&[Table::Outbox]),
+            content_bytes: self.sum_table_bytes(&[Table::Content]),
             tail_bytes: self.sum_table_bytes(&[Table::Tail]),
             cache_bytes: self.sum_table_bytes(&[Table::Cache, Table::Subscribed]),
         }

@@ -25,7 +25,8 @@ impl RowCodec {
         if !is_encrypted(table) {
             return value.to_vec();
         }
-        let compressed = (table == Table::Outbox && value.len() >= MIN_COMPRESSED_BYTES).then(|| compress(value));
+        let compressed = (matches!(table, Table::Outbox | Table::Content) && value.len() >= MIN_COMPRESSED_BYTES)
+            .then(|| compress(value));
         let mut plaintext = match compressed.filter(|compressed| compressed.len() < value.len()) {
             Some(compressed) => [&(compressed.len() as u32).to_le_bytes()[..], &compressed].concat(),
             None => [&LengthPrefix::default()[..], value].concat(),

@@ -13,6 +13,7 @@ use crate::checker::{Consistency, Download, Event, ListQuery, ReadReply, RecordP
 use crate::site::{Device, Request, Site};
 use crate::workload::{Key, Operation, TraceLine};
 
+const BACKGROUND_UPLOAD_TIMEOUT: Duration = Duration::from_secs(3600);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
 const LONG_POLL_TIMEOUT: Duration = Duration::from_secs(20);
 const SEARCH_ITEM_COUNT: usize = 20;
@@ -37,6 +38,12 @@ pub(super) fn create_upload_request(photo: &Photo) -> Request {
         content_type: "image/jpeg",
         ..Request::new(Method::PUT, path, Some(photo.generate_bytes()), REQUEST_TIMEOUT)
     }
+}
+
+pub(super) fn create_background_upload_request(photo: &Photo) -> Request {
+    let (request, timeout_ms) = (create_upload_request(photo), BACKGROUND_UPLOAD_TIMEOUT.as_millis());
+    let path = format!("{}?background=true&wait=saved&timeout_ms={timeout_ms}", request.path);
+    Request { path, timeout: BACKGROUND_UPLOAD_TIMEOUT + REQUEST_TIMEOUT, ..request }
 }
 
 pub(super) fn create_write_request(line: &TraceLine) -> Request {

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use super::Load;
-use super::api::{create_upload_request, create_wait_request, create_write_request};
+use super::api::{create_background_upload_request, create_upload_request, create_wait_request, create_write_request};
 use super::latency::Measurement;
 use super::photos::Photo;
 use crate::checker::{Consistency, Event, RequestId, WriteReply};
@@ -98,6 +98,10 @@ impl Client {
         loop {
             let (write, line) = self.wait_for_item(&self.write_queued, |state| &mut state.queued).await;
             load.counters.lock().sent_writes += 1;
+            if write.photo.is_some() && site.spec.scenario.workload.background_photos {
+                tokio::spawn(self.clone().upload_in_background(load.clone(), write, line));
+                continue;
+            }
             let http_request = write.photo.as_ref().map_or_else(|| create_write_request(&line), create_upload_request);
             let request = site.recorder.record_write(&node.name, &node.credential_name, &line);
             let response = loop {
@@ -119,6 +123,18 @@ impl Client {
             self.state.lock().accepted.push_back((write, request, write_id));
             self.write_accepted.notify_one();
         }
+    }
+
+    /// Sends one request, which ends when the photo is saved. The record gives it a node of its own, because it has no
+    /// order among the device's writes.
+    async fn upload_in_background(self: Arc<Self>, load: Arc<Load>, write: ScheduledWrite, line: TraceLine<'static>) {
+        let (site, node, Some(photo)) = (&load.site, &self.device.node, &write.photo) else { return };
+        let request =
+            site.recorder.record_write(&format!("{}/{}", node.name, photo.format_name()), &node.credential_name, &line);
+        let response = site.send_request(node, &create_background_upload_request(photo)).await.ok();
+        let reply = response.and_then(|response| site.parse_response(node, &response, WriteReply::parse));
+        // The id of a pending upload is that of its placeholder, which the record does not track.
+        self.settle_write(&load, write, request, reply.filter(|reply| !matches!(reply, WriteReply::Pending { .. })));
     }
 
     /// Polls only the oldest accepted write, because a device's writes are saved in order.

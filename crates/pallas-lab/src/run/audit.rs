@@ -29,7 +29,7 @@ const HISTORY_ITEMS_PER_PAGE: usize = 100;
 const MAX_NAMED_DEVICES: usize = 5;
 const MAX_AUDITED_PHOTOS: usize = 500;
 /// The change feed has these collections' entries only if a request names them.
-const UNLISTED_COLLECTIONS: [&str; 2] = ["_attachment_chunks", "_salvage_origins"];
+const UNLISTED_COLLECTIONS: [&str; 3] = ["_attachment_chunks", "_attachment_placeholders", "_salvage_origins"];
 
 #[derive(Deserialize)]
 struct PositionPage {

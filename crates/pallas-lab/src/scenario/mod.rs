@@ -75,6 +75,8 @@ pub struct Workload {
     /// The mean size of the photos, live and preloaded.
     photo_bytes: Option<ByteSize>,
     pub downloads_per_photo: usize,
+    /// Whether the live photos are uploaded with `background=true`.
+    pub background_photos: bool,
     /// The generator's profile, as in `pallas lab generate --profile`.
     pub profile: crate::workload::Profile,
     /// Replaces the run's seed for the trace and the preload, so that runs with different seeds can share a preload.

@@ -20,9 +20,11 @@ use crate::erasure::ErasureIndex;
 use crate::index::IndexEvaluation;
 use crate::index::{TermEncoding, TermMatcher, TermRange};
 use crate::record::parse_index_definition;
-use crate::record::{LogReader, get_prefix_end};
+use crate::record::{LogReader, get_prefix_end, is_placeholder_superseded};
 use pallas_wire::attachment::Attachment;
-use pallas_wire::collection::{ATTACHMENT_COLLECTION, INDEX_COLLECTION, RESOLVED_CONFLICT_COLLECTION};
+use pallas_wire::collection::{
+    ATTACHMENT_COLLECTION, INDEX_COLLECTION, PLACEHOLDER_COLLECTION, RESOLVED_CONFLICT_COLLECTION,
+};
 use pallas_wire::identity::Access;
 use pallas_wire::index::{IndexCondition, IndexCursor, IndexDefinition, IndexTerm};
 use pallas_wire::query::{
@@ -169,9 +171,12 @@ fn read_record<S: QuerySource + ?Sized>(
         erasures.is_erased_alone(state.get_base_position()) || erasures.is_erased_alone(state.get_version())
     });
     let Some(state) = state.to_record().filter(|_| !is_erased) else { return Ok(None) };
-    if key.collection == ATTACHMENT_COLLECTION
+    let is_placeholder = key.collection == PLACEHOLDER_COLLECTION;
+    if (is_placeholder || key.collection == ATTACHMENT_COLLECTION)
         && let Some(attachment) = Attachment::parse(key, &state.value)
-        && is_attachment_removed(source, &attachment, state.version, as_of)?
+        && (is_attachment_removed(source, &attachment, state.version, as_of)?
+            || is_placeholder
+                && is_placeholder_superseded(&attachment, state.version, |key| source.read_key_state(key, as_of))?)
     {
         return Ok(None);
     }
@@ -244,7 +249,8 @@ fn list_records<S: QuerySource + ?Sized>(
     as_of: WritePosition,
 ) -> Result<Page<Record, String>, S::Error> {
     // An attachment also returns with its record, which is in another collection.
-    let can_skip = as_of == source.get_last_position() && collection != ATTACHMENT_COLLECTION;
+    let can_skip =
+        as_of == source.get_last_position() && !matches!(collection, ATTACHMENT_COLLECTION | PLACEHOLDER_COLLECTION);
     let stored = source.get_empty_ranges().filter(|_| can_skip).map(|ranges| (&ranges.records, collection.to_owned()));
     let find_rows =
         |entry: &LogEntry| Ok(Vec::from_iter((entry.operation == Operation::Put).then(|| entry.key.clone())));

@@ -12,6 +12,7 @@ use pallas_wire::write::{AdmittedWrite, Change, Permission, Receipt, Rules};
 use super::hidden_attachments::{has_unseen_attachment, is_checked_deletion};
 use super::log_reader::LogReader;
 use super::open_record::OpenRecord;
+use super::placeholders::is_superseded_completion;
 use super::provenance::Reader;
 use super::replay::KeyState;
 use super::untagged_producers::InheritedWrites;
@@ -101,7 +102,7 @@ impl<'a, L: LogReader + ?Sized> Evaluator<'a, L> {
         EvaluatedWrites { entries: self.entries, states: states.collect() }
     }
 
-    /// Returns the outcome of a write that fails whatever the state of its records.
+    /// Returns the outcome of a write that fails before any of its changes is tried.
     fn find_rejection(&self, admitted: &AdmittedWrite) -> Result<Option<Outcome>, L::Error> {
         let changes = &admitted.write.changes;
         if changes.is_empty() {
@@ -118,6 +119,13 @@ impl<'a, L: LogReader + ?Sized> Evaluator<'a, L> {
             {
                 return Ok(Some(Outcome::Refused));
             }
+        }
+        let read_state = |key: &RecordKey| match self.records.get(key) {
+            Some(record) => Ok(record.get_replay().clone().into_state()),
+            None => self.log.read_key_state(key, self.log.get_last_position()),
+        };
+        if is_superseded_completion(admitted, read_state)? {
+            return Ok(Some(Outcome::Conflict));
         }
         let is_valid = |change: &Change| validate_change(&change.key, change.operation, &change.value).is_ok();
         Ok((catch_panic(|| changes.iter().all(is_valid)) != Some(true)).then_some(Outcome::Conflict))

@@ -6,6 +6,7 @@ mod evaluation;
 mod hidden_attachments;
 mod log_reader;
 mod open_record;
+mod placeholders;
 mod provenance;
 mod replay;
 mod untagged_producers;
@@ -17,6 +18,7 @@ mod tests;
 pub use document::{OperationConflict, apply_operation, apply_operations, are_records_equal};
 pub use evaluation::{EvaluatedWrites, Evaluator, MAX_RESULT_BYTES, append_writes, create_entries};
 pub use log_reader::LogReader;
+pub use placeholders::is_placeholder_superseded;
 pub use replay::{KeyState, RETRACTION_AUTHOR, RecordReplay, RecordState};
 pub use validation::{
     InvalidChange, MAX_COLLECTION_BYTES, MAX_ID_BYTES, MAX_NESTING_DEPTH, parse_index_definition, validate_change,

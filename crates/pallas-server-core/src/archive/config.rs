@@ -51,6 +51,8 @@ pub struct ArchiveConfig {
     pub max_data_count: u8,
     /// The limit on the ratio of fragment bytes to stored bytes up to which idle storage is used. 0 uses none.
     pub max_expansion: f64,
+    /// n / k of a large stripe of attachments, in place of the 4 of records. journal/content-placement.md compares values.
+    pub attachment_expansion: f64,
     /// A small stripe gets a lower k, so that its fragments have at least this size.
     pub min_fragment_bytes: u64,
     /// The longest range of a fragment that one request pulls.
@@ -89,6 +91,7 @@ impl Default for ArchiveConfig {
             max_ensemble_size: 12,
             max_data_count: 24,
             max_expansion: 32.0,
+            attachment_expansion: 2.75,
             min_fragment_bytes: 4 << 10,
             max_range_bytes: 32 << 10,
             max_page_stripes: 256,

@@ -72,6 +72,8 @@ pub(super) struct ContentReader {
     chunks: BTreeMap<Hash, Vec<ContentChunk>>,
     /// Set after an error, which names no stripe, so that all start again.
     retry_at: Option<Instant>,
+    /// What the batches of the restored tail name, until the server serves.
+    pub restored_stripes: Vec<(BatchPosition, Arc<Stripe>)>,
 }
 
 impl ContentReader {
@@ -150,11 +152,16 @@ impl Archive {
         if let Phase::Serving(maintenance) = &self.phase { maintenance.content.unplaceable_bytes } else { None }
     }
 
-    /// Lists the stripes that `writes` name, until a seal covers the batch at `position`. The server must be serving.
+    /// Lists the stripes that `writes` name, until a seal covers the batch at `position`. A restored tail must be passed
+    /// before [`Self::on_serving`], which deletes unlisted files.
     pub fn record_logged_content(&mut self, position: BatchPosition, writes: &[AdmittedWrite]) {
-        let Phase::Serving(maintenance) = &mut self.phase else { return };
-        for reference in writes.iter().filter_map(|admitted| admitted.content.as_ref()) {
-            maintenance.content.record_logged_stripe(&mut maintenance.manifest, &reference.stripe, position);
+        for ContentReference { stripe, .. } in writes.iter().filter_map(|admitted| admitted.content.as_ref()) {
+            match &mut self.phase {
+                Phase::Serving(maintenance) => {
+                    maintenance.content.record_logged_stripe(&mut maintenance.manifest, stripe, position);
+                }
+                _ => self.content_reader.restored_stripes.push((position, stripe.clone())),
+            }
         }
     }
 
@@ -191,6 +198,12 @@ impl Archive {
                 availability.max(if is_blocked { ContentAvailability::Blocked } else { ContentAvailability::Fetching });
         }
         availability
+    }
+
+    /// Returns whether a restore waits for content that the online devices cannot supply.
+    pub fn is_content_blocked(&self) -> bool {
+        !matches!(self.phase, Phase::Serving(_))
+            && self.content_reader.job.is_some_and(|job| self.state.fetcher.get_fetch(job).is_blocked())
     }
 
     /// Forgets what [`Self::restore_content`] has read or requested.

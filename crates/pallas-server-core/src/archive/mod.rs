@@ -194,10 +194,15 @@ impl Archive {
             self.restored_bytes = Some(self.candidate_bytes + received_bytes);
         }
         let (epoch, root) = (self.epoch, self.adopted_root.clone());
+        let content = std::mem::take(&mut self.content_reader.restored_stripes);
         self.handle_input(now, presence, link, |context, phase| {
             *phase = match std::mem::take(phase) {
                 Phase::Restoring(restore) if restore.is_complete() => {
-                    Phase::Serving(Box::new(Maintenance::start(context, epoch, root, *restore)))
+                    let mut maintenance = Box::new(Maintenance::start(context, epoch, root, *restore));
+                    for (position, stripe) in &content {
+                        maintenance.content.record_logged_stripe(&mut maintenance.manifest, stripe, *position);
+                    }
+                    Phase::Serving(maintenance)
                 }
                 other => other,
             };

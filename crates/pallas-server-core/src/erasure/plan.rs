@@ -7,7 +7,9 @@ use pallas_codec::entry::{LogEntry, Operation, ProducerId, RecordKey, WriteId, W
 use pallas_model::erasure::ErasureIndex;
 use pallas_model::execution::QuerySource;
 use pallas_wire::attachment::{Attachment, create_descriptor_prefix, get_progress_id, is_progress_key};
-use pallas_wire::collection::{ATTACHMENT_COLLECTION, CHUNK_COLLECTION, get_owning_collection, is_reserved_collection};
+use pallas_wire::collection::{
+    ATTACHMENT_COLLECTION, CHUNK_COLLECTION, PLACEHOLDER_COLLECTION, get_owning_collection, is_reserved_collection,
+};
 use pallas_wire::erasure::{ErasureMarker, ErasureReason, ErasureTarget};
 use pallas_wire::identity::Access;
 use pallas_wire::write::{AdmittedWrite, Change, Write};
@@ -142,9 +144,9 @@ impl<'a, S: QuerySource + ?Sized> ErasurePlanner<'a, S> {
         };
         let (mut descriptor_keys, mut published) = (Vec::new(), BTreeSet::new());
         for (record, &end) in records {
-            for key in
-                list_keys(self.log, ATTACHMENT_COLLECTION, &create_descriptor_prefix(&record.collection, &record.id))?
-            {
+            let prefix = create_descriptor_prefix(&record.collection, &record.id);
+            let placeholder_keys = list_keys(self.log, PLACEHOLDER_COLLECTION, &prefix)?;
+            for key in list_keys(self.log, ATTACHMENT_COLLECTION, &prefix)?.into_iter().chain(placeholder_keys) {
                 let history = self.read_history(&key)?;
                 published.extend(history.iter().filter_map(find_selected_upload));
                 let is_reused = history.iter().any(|entry| entry.position > end && !entry.value.is_empty());

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use pallas_codec::entry::{LogEntry, Operation, RecordKey, WritePosition};
 use pallas_codec::hash::Hash;
 use pallas_model::execution::QuerySource;
-use pallas_wire::collection::{CHUNK_COLLECTION, is_reserved_collection};
+use pallas_wire::collection::{CHUNK_COLLECTION, PLACEHOLDER_COLLECTION, is_reserved_collection};
 use pallas_wire::erasure::ErasureMarker;
 use pallas_wire::query::ChangeFilter;
 use pallas_wire::write::{AdmittedWrite, Change};
@@ -99,7 +99,7 @@ fn list_erased_keys<S: QuerySource + ?Sized>(
     key_count: u64,
 ) -> Result<Vec<RecordKey>, S::Error> {
     let (after, mut keys) = (WritePosition(marker.position.0.saturating_sub(key_count + 1)), Vec::new());
-    for collection in [None, Some(CHUNK_COLLECTION.to_owned())] {
+    for collection in [None, Some(CHUNK_COLLECTION.to_owned()), Some(PLACEHOLDER_COLLECTION.to_owned())] {
         if keys.len() as u64 != key_count {
             let entries = read_headers(log, &ChangeFilter { collection, id_prefix: String::new() }, after, key_count)?;
             keys.extend(entries.into_iter().filter(|entry| entry.write_id == marker.write_id).map(|entry| entry.key));

@@ -149,7 +149,7 @@ impl Leadership {
     fn check_restore_blocked(&mut self, context: &Context) {
         let is_waiting = match &self.phase {
             Phase::RecoveringTail(recovery) => recovery.find_needed_devices(context, &self.roster).is_some(),
-            _ => context.archive.is_restore_blocked(),
+            _ => context.is_restore_blocked(),
         };
         if !is_waiting || self.certificate.order.is_some() {
             self.unblocked_at = context.now;
@@ -287,6 +287,9 @@ impl Leadership {
     pub fn find_needed_devices(&self, context: &Context) -> Option<NeededDevices> {
         if let Phase::RecoveringTail(recovery) = &self.phase {
             return recovery.find_needed_devices(context, &self.roster);
+        }
+        if let (Phase::RestoringArchive(_), Some(holders)) = (&self.phase, context.find_needed_content_holders()) {
+            return Some(holders);
         }
         if matches!(self.phase, Phase::CommittingRestorePoint(_)) && self.proposer.is_idle() {
             // The epoch's first value is not proposed yet, so any eligible device can join its sets.

@@ -52,7 +52,9 @@ impl Leadership {
         if let Phase::RestoringArchive(tail) = &mut self.phase
             && tail.undecoded_bundles.is_empty()
             && (context.archive.is_restored() || Mutation::ServeBeforeVerification.is_enabled())
+            && tail.restore_content(context)
         {
+            context.archive.stop_content_reads();
             for batch in &tail.batches {
                 let segment_bytes = batch.writes.iter().map(|admitted| admitted.compute_max_segment_bytes()).sum();
                 context.archive.ledger_mut().reserve_batch(batch.end, segment_bytes, batch.is_sealable);
@@ -245,8 +247,10 @@ impl Leadership {
             RareState::ForcedRecovery.record();
         }
         let adopted = &self.certificate.membership;
+        let level = self.value().membership.format_level;
+        // The devices of a new site need its level only to upload in the background.
         let is_level_raised =
-            adopted.format_level != FormatLevel::UNSET && adopted.format_level < self.value().membership.format_level;
+            adopted.format_level < level && (adopted.format_level != FormatLevel::UNSET || level >= FormatLevel::V0_5);
         if adopted.version.epoch.generation < self.epoch().generation || is_level_raised {
             self.announce_membership(context);
         }
@@ -268,8 +272,8 @@ impl Leadership {
         {
             context.archive.mark_absent_holders_lost(&mut context.presence);
         }
-        context.archive.on_serving(context.now, &mut context.presence, &mut context.link);
         tail.batches.iter().for_each(|batch| context.archive.record_logged_content(batch.end.batch, &batch.writes));
+        context.archive.on_serving(context.now, &mut context.presence, &mut context.link);
         context.archive.record_restored_tail(context.now, self.value(), &tail.batches);
         let mut service = Service::new(context, &self.roster, self.value(), &tail, last_writes, erasures, enrolments);
         self.notices.set_erased_position(service.get_erased_position());

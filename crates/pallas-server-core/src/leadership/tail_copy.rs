@@ -58,7 +58,7 @@ impl Leadership {
     }
 
     fn needs_tail_copy(&self, context: &Context, tail: &RecoveredTail, Extent { ensemble, .. }: &Extent) -> bool {
-        let delay = if context.archive.is_restore_blocked() { BLOCKED_RESTORE_DELAY } else { SLOW_RESTORE_DELAY };
+        let delay = if context.is_restore_blocked() { BLOCKED_RESTORE_DELAY } else { SLOW_RESTORE_DELAY };
         if context.now - self.tail_copied_at < delay || tail.batches.is_empty() || Mutation::NoTailCopy.is_enabled() {
             return false;
         }

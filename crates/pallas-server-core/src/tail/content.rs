@@ -12,6 +12,11 @@ impl Context {
         self.archive.restore_content(self.now, &mut self.presence, &mut self.link, writes)
     }
 
+    /// Returns whether the archive or the content of the tail needs absent devices.
+    pub fn is_restore_blocked(&self) -> bool {
+        self.archive.is_restore_blocked() || self.archive.is_content_blocked()
+    }
+
     /// Names the absent holders of the content that [`Self::restore_content`] waits for.
     pub fn find_needed_content_holders(&self) -> Option<NeededDevices> {
         let shortfalls = self.archive.list_content_shortfalls(&self.presence);

@@ -51,6 +51,8 @@ pub struct RecoveredTail {
     pub abandoned_extents: Vec<Extent>,
     /// The bytes of fragments that the members have sent.
     pub received_bytes: u64,
+    /// How many of `batches`, from the first on, have their content.
+    pub restored_count: usize,
 }
 
 impl RecoveredTail {
@@ -59,12 +61,34 @@ impl RecoveredTail {
         if self.undecoded_bundles.remove(&position).is_some() {
             let index = self.batches.partition_point(|batch| batch.end.batch < position);
             self.batches[index].writes.splice(..writes.len(), writes);
+            self.restored_count = self.restored_count.min(index);
         }
+    }
+
+    /// Returns whether all batches have their content, and otherwise goes on reading it.
+    pub fn restore_content(&mut self, context: &mut Context) -> bool {
+        restore_content(context, &mut self.batches, &mut self.restored_count) == ContentAvailability::Restored
     }
 
     pub fn get_unplaced_batches(&self) -> &[LoggedBatch] {
         &self.batches[self.batches.partition_point(|batch| batch.end.batch <= self.placed_end.batch)..]
     }
+}
+
+/// Reads the content of all `batches` at once, and returns the state of the first that lacks some (rule A3).
+fn restore_content(
+    context: &mut Context,
+    batches: &mut [LoggedBatch],
+    restored_count: &mut usize,
+) -> ContentAvailability {
+    let mut first_missing = None;
+    for batch in &mut batches[*restored_count..] {
+        match context.restore_content(&mut batch.writes) {
+            ContentAvailability::Restored => *restored_count += usize::from(first_missing.is_none()),
+            missing => _ = first_missing.get_or_insert(missing),
+        }
+    }
+    first_missing.unwrap_or(ContentAvailability::Restored)
 }
 
 #[derive(Debug)]
@@ -76,7 +100,7 @@ pub struct TailRecovery {
     undecoded_bundles: BTreeMap<BatchPosition, Bytes>,
     /// How many of `batches`, from the first on, have their content.
     restored_count: usize,
-    /// Whether the end of the log is decided, and only content is missing.
+    /// Whether only missing content keeps an order from deciding the end of the log.
     awaits_content: bool,
     /// The last of `batches` that is known to have been saved in the extent that lists it.
     saved_position: BatchPosition,
@@ -156,7 +180,6 @@ impl TailRecovery {
     pub fn poll_tail(&mut self, context: &mut Context, roster: &Roster) -> Option<RecoveredTail> {
         self.local_hashes.as_ref()?;
         while self.abandoned_extents.is_empty() && self.keep_next_batch(context).is_some() {}
-        let mut content = self.restore_content(context);
         let next_position = self.log.end().batch.next();
         // Only the genesis value has no extent for the next position.
         if self.abandoned_extents.is_empty()
@@ -169,10 +192,11 @@ impl TailRecovery {
             self.abandoned_extents = self.list_salvage_extents();
             let chain = select_chain(&self.fallback_batches, self.log.end());
             self.batches.extend(append_chain(&mut self.log, chain, &self.epoch_history));
-            content = self.restore_content(context);
         }
-        self.awaits_content = content != ContentAvailability::Restored;
-        if content == ContentAvailability::Blocked && self.excluded.is_some() {
+        // Without an order, the end of the log does not depend on content, which is read beside the archive.
+        let content = restore_content(context, &mut self.batches, &mut self.restored_count);
+        self.awaits_content = content != ContentAvailability::Restored && self.excluded.is_some();
+        if self.awaits_content && content == ContentAvailability::Blocked {
             self.cut_at_lost_content();
         } else if self.awaits_content {
             return None;
@@ -183,7 +207,6 @@ impl TailRecovery {
         if rewrite_bytes > self.max_immediate_rewrite_bytes && context.now - self.start_time < INVENTORY_TIMEOUT {
             return None;
         }
-        context.archive.stop_content_reads();
         if self.count_holders(next_position) > 0 {
             RareState::PartialBatchCut.record();
         }
@@ -210,19 +233,8 @@ impl TailRecovery {
             needs_seal,
             abandoned_extents,
             received_bytes: self.measure_transfer().0,
+            restored_count: self.restored_count,
         })
-    }
-
-    /// Reads the content of all batches at once, and returns the state of the first that lacks some (rule A3).
-    fn restore_content(&mut self, context: &mut Context) -> ContentAvailability {
-        let mut first_missing = None;
-        for batch in &mut self.batches[self.restored_count..] {
-            match context.restore_content(&mut batch.writes) {
-                ContentAvailability::Restored => self.restored_count += usize::from(first_missing.is_none()),
-                missing => _ = first_missing.get_or_insert(missing),
-            }
-        }
-        first_missing.unwrap_or(ContentAvailability::Restored)
     }
 
     /// Ends the log before the first batch that lacks its content, as before one that cannot be decoded.

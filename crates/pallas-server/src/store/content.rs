@@ -4,6 +4,8 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 
 use bytes::Bytes;
 use itertools::Itertools;
+use pallas_codec::block::MAX_BLOCK_RAW_SIZE;
+use pallas_codec::compression::{compress, decompress};
 use pallas_codec::entry::{LogEntry, WritePosition};
 use pallas_codec::hash::Hash;
 use pallas_wire::content::ContentChunk;
@@ -32,15 +34,24 @@ impl RecordStore {
     /// Undoes [`Self::encode_content`].
     pub fn decode_content(&self, stripe: &[u8]) -> Result<Vec<ContentChunk>> {
         match decrypt_payload(&self.shared.files.keyring, stripe)? {
-            StripePayload::Content { chunks, .. } => Ok(chunks),
+            StripePayload::Content { chunks, .. } => decode_chunks(&chunks),
             _ => Err(StoreError::InvalidBlock),
         }
     }
 }
 
 fn encode_content(files: &FileSet, salt: [u8; 16], chunks: Vec<ContentChunk>) -> Result<(Hash, Bytes)> {
-    let payload = StripePayload::Content { salt, chunks };
-    encrypt_payload(&files.keyring, &payload, |actual| *actual == payload)
+    let encoded = compress(&postcard::to_stdvec(&chunks).expect("postcard supports chunks")).into();
+    encrypt_payload(
+        &files.keyring,
+        &StripePayload::Content { salt, chunks: encoded },
+        |payload| matches!(payload, StripePayload::Content { chunks: actual, .. } if decode_chunks(actual).is_ok_and(|actual| actual == chunks)),
+    )
+}
+
+pub(super) fn decode_chunks(encoded: &[u8]) -> Result<Vec<ContentChunk>> {
+    let serialized = decompress(encoded, MAX_BLOCK_RAW_SIZE).ok();
+    serialized.and_then(|serialized| postcard::from_bytes(&serialized).ok()).ok_or(StoreError::InvalidBlock)
 }
 
 /// Returns the contents of the local file of a stripe with `chunks`. Only that of a pack is larger than each value.

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::block::{Block, BlockWriter};
-use super::content::encode_value_file;
+use super::content::{decode_chunks, encode_value_file};
 use super::dictionary::{DictionaryPart, read_dictionary};
 use super::error::Result;
 use super::external_value::{ingest_value, write_value_file};
@@ -82,7 +82,7 @@ impl Ingester {
             StripePayload::BlockWithoutMetadata(block) => (block, BlockMetadata::default(), BlockForm::Decoded),
             StripePayload::Value(block) => return ingest_value(files, stripe_hash, &block),
             StripePayload::Content { chunks, .. } => {
-                return write_value_file(files, stripe_hash, &encode_value_file(&chunks)).map(drop);
+                return write_value_file(files, stripe_hash, &encode_value_file(&decode_chunks(&chunks)?)).map(drop);
             }
             StripePayload::DictionaryPart(header, content) => {
                 let _part = DictionaryPart::create(files, stripe_hash, header, &content, stripe.len())?;

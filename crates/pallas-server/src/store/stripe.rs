@@ -7,7 +7,6 @@ use pallas_codec::entry::{LogEntry, RecordKey, WritePosition};
 use pallas_codec::hash::Hash;
 use pallas_codec::keyring::Keyring;
 use pallas_codec::versioned::{Format, migrate};
-use pallas_wire::content::ContentChunk;
 use serde::{Deserialize, Serialize};
 
 use super::error::{Result, StoreError};
@@ -33,7 +32,8 @@ pub(super) enum StripePayload {
     /// Chunks of attachments with distinct ids, all of one segment. From format level 5.
     Content {
         salt: [u8; 16],
-        chunks: Vec<ContentChunk>,
+        /// A compressed list of [`pallas_wire::content::ContentChunk`].
+        chunks: Bytes,
     },
 }
 

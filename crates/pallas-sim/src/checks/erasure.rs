@@ -4,11 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use pallas_codec::entry::{LogEntry, Operation, RecordKey, WriteId, WritePosition};
+use pallas_model::erasure::ErasureIndex;
 use pallas_model::record::LogReader;
 use pallas_server_core::annotation::is_generated_by_salvage;
-use pallas_wire::collection::{ERASURE_COLLECTION, ORIGIN_COLLECTION, get_owning_collection};
+use pallas_wire::collection::{ERASURE_COLLECTION, ORIGIN_COLLECTION, UNLISTED_COLLECTIONS, get_owning_collection};
 use pallas_wire::erasure::ErasureMarker;
 
+use super::uploads::{IssuedUpload, is_erasable_upload_key};
 use crate::environment::{Environment, Situation};
 use crate::violation::Check;
 
@@ -24,6 +26,9 @@ pub(crate) fn iter_markers(log: &[LogEntry]) -> impl Iterator<Item = (&RecordKey
 }
 
 pub(crate) fn is_erased(log: &[LogEntry], entry: &LogEntry) -> bool {
+    if is_erasable_upload_key(&entry.key) {
+        return ErasureIndex::from_iter(log).is_erased(&entry.key, entry.position);
+    }
     entry.key.collection == ERASABLE_COLLECTION
         && (iter_markers(log).any(|(key, marker)| *key == entry.key && entry.position < marker.position)
             || log.iter().any(|marker| list_erased_positions(marker).contains(&entry.position)))
@@ -52,7 +57,10 @@ pub(super) fn mask_entry(log: &[LogEntry], entry: &LogEntry) -> LogEntry {
 
 /// Returns whether a reader may get `entries` for `log`.
 pub(super) fn is_masked_log(log: &[LogEntry], entries: &[LogEntry]) -> bool {
-    let listed = log.iter().filter(|entry| get_owning_collection(&entry.key) != ORIGIN_COLLECTION);
+    let is_listed = |key: &RecordKey| {
+        get_owning_collection(key) != ORIGIN_COLLECTION && !UNLISTED_COLLECTIONS.contains(&&*key.collection)
+    };
+    let listed = log.iter().filter(|entry| is_listed(&entry.key));
     listed.map(|entry| mask_entry(log, entry)).eq(entries.iter().cloned())
 }
 
@@ -106,6 +114,18 @@ impl ErasureMonitor {
             return is_filtered || is_erased_in_other_branch;
         }
         entry.key.collection == ERASURE_COLLECTION || is_erased_in_other_branch
+    }
+
+    /// Requires that the last entry of `log`, which has a value of `upload`, follows no erasure that `upload` precedes.
+    pub(super) fn check_upload_entry(&self, environment: &mut Environment, log: &[LogEntry], upload: &IssuedUpload) {
+        let key = upload.attachment.key.create_record_key();
+        let is_older =
+            !self.damaged_devices.contains(&upload.device) && Some(upload.time) < self.find_erasure_time(log, &key);
+        let description = format_args!(
+            "upload {} is older than the erasure of {}, but follows it",
+            upload.attachment.upload_id, key.id
+        );
+        environment.require(Check::ErasedForGood, !is_older, description);
     }
 
     /// Requires that each single entry which `marker` erases in `log` was issued before an erasure of its record or

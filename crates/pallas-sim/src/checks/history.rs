@@ -20,6 +20,7 @@ use pallas_wire::register::RegisterValue;
 use pallas_wire::write::{Change, Receipt};
 
 use super::erasure::{ErasureMonitor, is_erased, is_masked_log, mask_entry};
+use super::uploads::{UploadMonitor, is_erasable_upload_key};
 use crate::environment::{Environment, Situation};
 use crate::trace::Summary;
 use crate::violation::Check;
@@ -40,6 +41,8 @@ struct IssuedWrite {
     /// The last write that the same app had had accepted.
     predecessor: Option<WriteId>,
     changes: Vec<Change>,
+    /// What a cancellation has replaced `changes` with. A crash may undo that.
+    replacement: Option<Vec<Change>>,
     obligation: Obligation,
     /// The number of orders before the write.
     branch_index: usize,
@@ -85,6 +88,7 @@ pub(crate) struct PendingRead {
 #[derive(Default)]
 pub(crate) struct History {
     pub erasures: ErasureMonitor,
+    pub uploads: UploadMonitor,
     writes: BTreeMap<WriteId, IssuedWrite>,
     /// The writes that were issued after the revocation of their device had committed.
     pub forbidden_writes: Vec<WriteId>,
@@ -110,10 +114,36 @@ impl History {
         changes: Vec<Change>,
     ) {
         let branch_index = self.ordered_branches.len();
-        let previous = self
-            .writes
-            .insert(id, IssuedWrite { device, branch_index, predecessor, changes, obligation: Obligation::Unaccepted });
+        let previous = self.writes.insert(
+            id,
+            IssuedWrite {
+                device,
+                branch_index,
+                predecessor,
+                changes,
+                replacement: None,
+                obligation: Obligation::Unaccepted,
+            },
+        );
         assert!(previous.is_none(), "write id {id} is issued twice");
+    }
+
+    /// Submits a write of an upload and returns true, unless it is known. It may have been replaced since.
+    pub fn register_upload_write(
+        &mut self,
+        id: WriteId,
+        device: usize,
+        predecessor: Option<WriteId>,
+        changes: Vec<Change>,
+    ) -> bool {
+        let Some(write) = self.writes.get_mut(&id) else {
+            self.submit_write(id, Some(device), predecessor, changes);
+            return true;
+        };
+        if write.changes.len() != changes.len() || write.changes[0].operation != changes[0].operation {
+            write.replacement = Some(changes);
+        }
+        false
     }
 
     pub fn is_required(&self, id: WriteId) -> bool {
@@ -195,10 +225,24 @@ impl History {
 
     /// Returns whether salvage has generated `entry`.
     fn append_entry(&mut self, environment: &mut Environment, epoch: Epoch, entry: &LogEntry, is_erased: bool) -> bool {
+        let entries = self.get_entries(epoch.branch());
+        let first_key = entries
+            .iter()
+            .rev()
+            .take_while(|other| other.write_id == entry.write_id)
+            .last()
+            .map_or(&entry.key, |first| &first.key);
+        // A survey erases attachments with writes of its own, so only the checks of uploads apply to those.
+        if is_erasable_upload_key(first_key) || is_erasable_upload_key(&entry.key) {
+            self.logs.entry(epoch.branch()).or_default().push_entry(epoch, entry);
+            self.check_upload_entry(environment, epoch.branch());
+            return false;
+        }
         self.register_repeated_change(epoch.branch(), entry);
         self.check_salvaged_entry(environment, epoch.branch(), entry);
         let (log, id) = (self.logs.entry(epoch.branch()).or_default(), entry.write_id);
         let offset = log.entries.len() - log.push_entry(epoch, entry);
+        self.check_upload_entry(environment, epoch.branch());
         let (log, write) = (&self.logs[&epoch.branch()], self.writes.get(&id));
         if entry.outcome == Outcome::Lost && offset == 0 {
             environment.record_situation(Situation::OutboxPlaceholderLogged);
@@ -219,7 +263,17 @@ impl History {
                 && self.erasures.may_omit_change(&log.entries, id, &change.key)
                 && self.salvaged_writes.iter().any(|&(_, salvaged)| salvaged == id)
         };
-        let change = write.and_then(|write| write.changes.iter().skip_while(is_omitted).nth(offset));
+        let change = write.and_then(|write| {
+            let is_replaced = log.entries[log.entries.len() - 1 - offset].operation == Operation::Delete;
+            write
+                .replacement
+                .as_ref()
+                .filter(|_| is_replaced)
+                .unwrap_or(&write.changes)
+                .iter()
+                .skip_while(is_omitted)
+                .nth(offset)
+        });
         let may_differ = self.erasures.check_last_entry(environment, &log.entries, is_salvaged)
             || is_erased && entry.value.is_empty();
         // Only the server's updates of markers are not issued.
@@ -247,6 +301,17 @@ impl History {
             environment.require(Check::Rule("I4"), !self.forbidden_writes.contains(&id), description);
         }
         false
+    }
+
+    fn check_upload_entry(&self, environment: &mut Environment, branch: BranchId) {
+        let log = self.get_entries(branch);
+        let Some(upload) = log.last().and_then(|entry| self.uploads.find_upload(entry)) else { return };
+        let is_reliable = !self.erasures.damaged_devices.contains(&upload.device)
+            && !environment.settings.forgetful_devices.contains(&upload.device);
+        self.uploads.check_last_entry(environment, log, branch == 0, |id| is_reliable && self.is_required(id));
+        if branch == 0 {
+            self.erasures.check_upload_entry(environment, log, upload);
+        }
     }
 
     /// Iterates over the branches in the order of their orders, which is not that of their ids.

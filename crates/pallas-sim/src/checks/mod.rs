@@ -10,6 +10,7 @@ mod register;
 mod space;
 mod status;
 mod tail;
+pub(crate) mod uploads;
 
 use pallas_codec::hash::Hash;
 use pallas_server_core::{Effect, StoreEffect};

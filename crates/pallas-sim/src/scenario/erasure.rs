@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use pallas_codec::entry::LogEntry;
+use pallas_codec::entry::{LogEntry, Outcome, RecordKey};
 use pallas_device_core::storage::{Storage, Table};
 use pallas_server_core::archive::AdminRequest;
 
@@ -62,7 +62,12 @@ impl Scenario<'_> {
         let (log, monitor) = (self.world.history.get_entries(self.get_branch()), &self.world.monitor);
         let has_erased_value = |entry: &LogEntry| !entry.value.is_empty() && is_erased(log, entry);
         let stripes = monitor.archive.stripe_entries.iter().filter(|(_, entries)| entries.iter().any(has_erased_value));
-        let hashes = BTreeSet::from_iter(stripes.map(|(hash, _)| hash.0));
+        let is_erased_chunk = |key: &RecordKey| {
+            log.iter().any(|entry| entry.key == *key && (has_erased_value(entry) || entry.outcome == Outcome::Erased))
+        };
+        let content =
+            self.world.history.uploads.stripe_chunks.iter().filter(|(_, keys)| keys.iter().any(is_erased_chunk));
+        let hashes = BTreeSet::from_iter(stripes.map(|(hash, _)| hash.0).chain(content.map(|(hash, _)| hash.0)));
         // A server talks to either one of two clones.
         let devices = self.assess_stores().list_surviving_devices().into_iter().map(|index| &self.world.devices[index]);
         let mut devices = devices.filter(|node| !monitor.register.forgetful_keys.contains(&node.member.device_key));

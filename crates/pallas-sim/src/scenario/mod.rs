@@ -76,6 +76,7 @@ impl Scenario<'_> {
         self.world.end_faults();
         self.heal_enough_devices()?;
         self.heal_all_devices()?;
+        self.verify_uploads()?;
         self.verify_erasures()?;
         self.complete_copy()?;
         self.verify_rewrite()?;
@@ -160,6 +161,21 @@ impl Scenario<'_> {
         let branch = self.get_branch();
         self.world.history.check_completeness(&mut self.world.environment, branch);
         Ok(self.world.run_for(Duration::ZERO)?)
+    }
+
+    /// Requires that every background upload ends whose device has kept its store and may write.
+    fn verify_uploads(&mut self) -> StageResult {
+        self.wait_until("every background upload has ended", |scenario| {
+            let (history, world) = (&scenario.world.history, &scenario.world);
+            history.uploads.iter_unfinished(history.get_entries(scenario.get_branch())).all(|upload| {
+                let is_intact = !world.environment.settings.destructible_devices.contains(&upload.device)
+                    && !world.environment.settings.forgetful_devices.contains(&upload.device)
+                    && !history.erasures.damaged_devices.contains(&upload.device);
+                !is_intact
+                    || world.devices[upload.device].is_revoked
+                    || upload.device >= world.environment.settings.device_count
+            })
+        })
     }
 
     /// Requires that each of `devices` has a new write saved, and that one of them then reads the whole log.

@@ -9,6 +9,7 @@ mod process;
 mod rekeys;
 mod releases;
 mod server;
+mod uploads;
 mod workload;
 
 use std::time::Duration;

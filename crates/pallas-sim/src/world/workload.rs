@@ -45,6 +45,7 @@ impl World {
         }
         let rng = &mut environment.rng;
         match rng.random_range(0..100) {
+            0..8 if environment.settings.upload_count > 0 => self.issue_upload_request(index),
             40..60 if environment.settings.has_erasures => self.issue_erasable_request(index),
             0..30 => self.increment_counter(index),
             draw @ 30..50 if environment.settings.large_write_count > if draw < 35 { 0 } else { 2 } => {

@@ -182,9 +182,14 @@ impl From<StoredAuthorization> for Authorization {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
     use pallas_codec::entry::{Operation, ProducerId, RecordKey, WriteId, WritePosition};
+    use pallas_codec::hash::Hash;
 
     use super::*;
+    use crate::collection::CHUNK_COLLECTION;
+    use crate::stripe::{FragmentLocation, HolderId, Stripe, StripeContent};
     use crate::write::{AdmittedWrite, Change, UNMATCHED_VERSION, Write};
 
     const MARKER: BranchPosition = BranchPosition { branch: 0x0201, position: WritePosition(9) };
@@ -221,6 +226,23 @@ mod tests {
             assert_eq!(hex::encode(&encoded), hex::encode(prefix) + expected);
             assert_eq!(postcard::from_bytes(&encoded), Ok(admitted));
         }
+    }
+
+    #[test]
+    fn a_write_with_content_keeps_its_encoding_and_stores_no_value() {
+        let locations = vec![FragmentLocation { holder: HolderId([3; 8]), index: 4 }];
+        let stripe = Arc::new(Stripe::new(StripeContent { hash: Hash([1; 32]), size: 2 }, 5, locations));
+        let mut admitted = create_write(Authorization::default(), None);
+        admitted.content = Some(ContentReference { stripe, chunk_count: 6, chunk_bytes: 7 });
+        let key = RecordKey { collection: CHUNK_COLLECTION.into(), id: "patients\0upload/0".into() };
+        admitted.write.changes = vec![Change::new(key, Operation::Put, vec![0; 5000])];
+
+        let encoded = postcard::to_stdvec(&admitted).unwrap();
+
+        admitted.write.changes[0].value.clear();
+        let prefix = hex::encode(postcard::to_stdvec(&(&admitted.write, &admitted.device)).unwrap());
+        assert_eq!(hex::encode(&encoded), format!("{prefix}0a{}020501{}04060702", "01".repeat(32), "03".repeat(8)));
+        assert_eq!(postcard::from_bytes(&encoded), Ok(admitted));
     }
 
     #[test]

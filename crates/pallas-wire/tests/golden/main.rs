@@ -8,6 +8,8 @@ mod site;
 use std::fmt::Debug;
 
 use pallas_codec::versioned::DecodeError;
+use pallas_wire::client_message::{ClientReply, ClientRequest};
+use pallas_wire::content::ContentPart;
 use pallas_wire::message::{DeviceBody, DeviceMessage, ServerBody, ServerMessage};
 
 use crate::site::EPOCH;
@@ -59,6 +61,26 @@ fn server_messages_keep_their_encoding() {
 fn an_offer_of_envelopes_keeps_its_encoding() {
     let message = DeviceMessage::Fenced { epoch: EPOCH, body: DeviceBody::Client(client::create_envelope_offer()) };
     assert_encodings(include_str!("offer-0.5.0.hex"), vec![message], DeviceMessage::encode, DeviceMessage::decode);
+}
+
+#[test]
+fn the_messages_of_content_keep_their_encoding() {
+    let part = ContentPart { chunk_id: "c".into(), offset: 2, is_last: true, data: "d".into() };
+    let requests = [
+        ClientRequest::RequestContentTurn { byte_count: 1 },
+        ClientRequest::ContentTurn { parts: vec![part], remaining_bytes: 3 },
+        ClientRequest::DiscardContent("c".into()),
+    ];
+    let replies = [
+        ClientReply::ContentTurnGranted { max_bytes: 4 },
+        ClientReply::ContentPlaced(vec!["c".into()]),
+        ClientReply::ContentDeclined,
+    ];
+    let requests = requests.map(|request| DeviceMessage::Fenced { epoch: EPOCH, body: DeviceBody::Client(request) });
+    let replies = replies.map(|reply| ServerMessage::Fenced { epoch: EPOCH, body: ServerBody::Client(reply) });
+    let (request_lines, reply_lines) = include_str!("content-0.5.0.hex").split_once("\n\n").unwrap();
+    assert_encodings(request_lines, requests.into(), DeviceMessage::encode, DeviceMessage::decode);
+    assert_encodings(reply_lines, replies.into(), ServerMessage::encode, ServerMessage::decode);
 }
 
 #[test]

@@ -20,7 +20,7 @@ use serde_json::json;
 use super::extract::{NoParameters, Path, Query, Reader, read_chunk};
 use super::reads::{GetParameters, Limit};
 use super::representation::respond_with_page;
-use super::writes::{AwaitedState, IdempotencyKey, WaitParameters};
+use super::writes::{AwaitedState, IdempotencyKey, WaitParameters, respond_with_state};
 use super::{ApiError, ApiResult};
 
 const DISCARD_TIMEOUT: Duration = Duration::from_secs(5);
@@ -43,23 +43,65 @@ pub struct UploadParameters {
     timeout_ms: Option<u32>,
 }
 
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct PutParameters {
+    background: bool,
+    wait: AwaitedState,
+    timeout_ms: Option<u32>,
+}
+
 pub async fn put_attachment(
     State(device): State<Device>,
     Path(key): Path<AttachmentKey>,
-    Query(wait): Query<WaitParameters>,
+    Query(PutParameters { background, wait, timeout_ms }): Query<PutParameters>,
     IdempotencyKey(idempotency_key): IdempotencyKey,
     headers: HeaderMap,
     body: Body,
 ) -> ApiResult {
     let body = UploadBody(body.into_data_stream());
+    let (content_type, min_size) = (get_content_type(&headers)?, body.get_min_size());
     let mut upload =
-        device.begin_sized_attachment(key, get_content_type(&headers)?, body.get_min_size(), idempotency_key).await?;
+        device.begin_sized_attachment(key.clone(), content_type, min_size, idempotency_key, background).await?;
     // A task of its own outlasts the request, so that a client that disconnects leaves no chunks behind.
     let task = tokio::spawn(async move {
         let result = append_body(&mut upload, 0, body).await;
         upload.finish_or_abort(result).await
     });
-    wait.respond(&device, task.await.map_err(|_| ClientError::Closed)??).await
+    let (write_id, parameters) = (task.await.map_err(|_| ClientError::Closed)??, WaitParameters { wait, timeout_ms });
+    if !background || wait == AwaitedState::Pending {
+        return parameters.respond(&device, write_id).await;
+    }
+    match device.wait_attachment_saved(&key, write_id, parameters.get_timeout()).await {
+        Ok(Some(receipt)) => respond_with_state(receipt.write_id, Some(receipt)),
+        Err(error @ ClientError::NotFound(_)) => Err(error.into()),
+        // The upload is durable, so no other error while waiting may make the app repeat it.
+        _ => respond_with_state(write_id, None),
+    }
+}
+
+pub async fn list_uploads(State(device): State<Device>, _: Query<NoParameters>) -> ApiResult {
+    Ok(Json(json!({"items": device.list_uploads().await?})).into_response())
+}
+
+pub async fn cancel_upload(
+    State(device): State<Device>,
+    Path(path): Path<UploadPath>,
+    parameters: Query<NoParameters>,
+) -> ApiResult {
+    device.cancel_upload(&path.upload_id).await?;
+    list_uploads(State(device), parameters).await
+}
+
+pub async fn list_placeholders(
+    Reader(device): Reader,
+    Path(key): Path<RecordKey>,
+    Query(parameters): Query<AttachmentListParameters>,
+) -> ApiResult {
+    Ok(respond_with_page(
+        device.list_placeholders(&key.collection, &key.id, parameters.into()).await?,
+        std::convert::identity,
+    ))
 }
 
 pub async fn begin_upload(
@@ -112,13 +154,21 @@ pub struct AttachmentListParameters {
     consistency: Consistency,
 }
 
+impl From<AttachmentListParameters> for ListOptions {
+    fn from(AttachmentListParameters { after, limit, consistency }: AttachmentListParameters) -> Self {
+        Self { after, limit: limit.into(), consistency, ..Self::default() }
+    }
+}
+
 pub async fn list_attachments(
     Reader(device): Reader,
     Path(key): Path<RecordKey>,
-    Query(AttachmentListParameters { after, limit, consistency }): Query<AttachmentListParameters>,
+    Query(parameters): Query<AttachmentListParameters>,
 ) -> ApiResult {
-    let options = ListOptions { after, limit: limit.into(), consistency, ..ListOptions::default() };
-    Ok(respond_with_page(device.list_attachments(&key.collection, &key.id, options).await?, std::convert::identity))
+    Ok(respond_with_page(
+        device.list_attachments(&key.collection, &key.id, parameters.into()).await?,
+        std::convert::identity,
+    ))
 }
 
 pub async fn get_attachment(
@@ -130,6 +180,10 @@ pub async fn get_attachment(
     let (reader, deferred_reads) = device.defer_reads();
     let Some(attachment) = reader.get_attachment(&key, parameters.consistency).await?.value else {
         deferred_reads.record_reads().await;
+        if device.has_placeholder(&key).await {
+            let message = format!("attachment {:?} is not uploaded yet; retry later", key.name);
+            return Err(ApiError::new(StatusCode::NOT_FOUND, "not_uploaded", message));
+        }
         return Err(ClientError::NotFound(format!("the record has no attachment {:?}", key.name)).into());
     };
     let mut headers = create_download_headers(&attachment);

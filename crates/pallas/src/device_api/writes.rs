@@ -50,7 +50,7 @@ impl WaitParameters {
         respond_with_state(write_id, receipt)
     }
 
-    fn get_timeout(&self) -> Duration {
+    pub fn get_timeout(&self) -> Duration {
         Duration::from_millis(self.timeout_ms.unwrap_or(DEFAULT_WAIT_TIMEOUT_MS).into())
     }
 }
@@ -195,7 +195,7 @@ pub async fn list_writes(State(device): State<Device>, Query(parameters): Query<
     Ok(Json(Page { items: items.into_iter().map(WriteSummaryBody::from).collect(), next }).into_response())
 }
 
-fn respond_with_state(write_id: WriteId, receipt: Option<Receipt>) -> ApiResult {
+pub fn respond_with_state(write_id: WriteId, receipt: Option<Receipt>) -> ApiResult {
     let status = if receipt.is_some() { StatusCode::OK } else { StatusCode::ACCEPTED };
     Ok((status, Json(WriteBody::new(write_id, receipt))).into_response())
 }

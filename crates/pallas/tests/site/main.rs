@@ -2,6 +2,7 @@
 
 mod administration;
 mod answers;
+mod background_uploads;
 mod backups;
 mod bad_input;
 mod branches;

@@ -7,7 +7,10 @@ use serde_json::json;
 use crate::backups::find_photo_stripe;
 use crate::copies::{flip_bit, force_recovery, format_offline_export, import_rows, start_new_devices, start_site};
 use crate::harness::{Node, Site, wait_until};
-use crate::space::generate_photo;
+use crate::space::generate_record;
+
+/// A batch holds such a record itself, and its seal gives it a stripe of its own, as large as that of a photo.
+const SCAN_BYTES: usize = 95_000;
 
 fn start_seeded_spare(site: &mut Site, name: &str, seed_directory: &str) -> Node {
     let mut spare = site.create_server(name, &format!("--seal-interval 1s --seed-dir {seed_directory}"));
@@ -38,12 +41,12 @@ fn force_recovery_with_losses(site: &Site, spare: &Node) {
 #[test]
 fn a_recovery_takes_from_the_backup_what_a_surviving_device_has_only_in_a_lost_stripe() {
     let (mut site, mut primary, mut old_devices) = start_site("");
-    old_devices[0].save_attachment("patients/1/attachments/scan", generate_photo(70_000, 1));
+    old_devices[0].save_write("PUT", "scans/1", &generate_record(SCAN_BYTES, 1));
     site.run_command("backup --data-dir primary --output backup");
     import_rows(&site, "visits");
     primary.kill();
     let lost_stripe = find_photo_stripe(&site, "primary");
-    // The survivors have the newest value and its manifest, but no fragment of the photo.
+    // The survivors have the newest value and its manifest, but no fragment of the scan.
     old_devices.truncate(3);
     for device in &mut old_devices {
         crate::copies::delete_fragments(device, std::slice::from_ref(&lost_stripe));
@@ -54,7 +57,7 @@ fn a_recovery_takes_from_the_backup_what_a_surviving_device_has_only_in_a_lost_s
     wait_until("every device is connected", || spare.get_status()["connected_device_count"] == 10);
     force_recovery_with_losses(&site, &spare);
     wait_until("the backup's batch is salvaged", || {
-        devices[0].read_attachment("patients/1/attachments/scan") == Some(generate_photo(70_000, 1))
+        devices[0].read_confirmed("scans/1") == generate_record(SCAN_BYTES, 1)
     });
     assert_eq!(devices[0].read_confirmed("visits/99")["name"], "Amina");
 }
@@ -62,7 +65,7 @@ fn a_recovery_takes_from_the_backup_what_a_surviving_device_has_only_in_a_lost_s
 #[test]
 fn a_recovery_from_a_damaged_backup_uses_its_checkpoint_and_the_next_update_keeps_it() {
     let (mut site, primary, devices) = start_site("");
-    devices[0].save_attachment("patients/1/attachments/scan", generate_photo(70_000, 1));
+    devices[0].save_write("PUT", "scans/1", &generate_record(SCAN_BYTES, 1));
     site.run_command("backup --data-dir primary --output backup");
     let checkpoint = pallas_net::files::list_directory(&site.get_path("backup/values")).unwrap().remove(0);
     import_rows(&site, "visits");
@@ -78,7 +81,7 @@ fn a_recovery_from_a_damaged_backup_uses_its_checkpoint_and_the_next_update_keep
     });
     assert!(checkpoint.exists());
     wait_until("the checkpoint's batch is salvaged", || {
-        devices[0].read_attachment("patients/1/attachments/scan") == Some(generate_photo(70_000, 1))
+        devices[0].read_confirmed("scans/1") == generate_record(SCAN_BYTES, 1)
     });
     assert_eq!(devices[0].read_confirmed("visits/99")["name"], "Amina");
 }

@@ -16,7 +16,7 @@ pub fn generate_photo(byte_count: usize, seed: u64) -> Vec<u8> {
     photo
 }
 
-fn generate_record(byte_count: usize, seed: u64) -> Value {
+pub fn generate_record(byte_count: usize, seed: u64) -> Value {
     json!({"data": Alphanumeric.sample_string(&mut StdRng::seed_from_u64(seed), byte_count)})
 }
 
@@ -192,7 +192,7 @@ fn list_findings(device: &Node) -> Vec<Value> {
     serde_json::from_value(device.send_get("/v1/status/findings").1).unwrap()
 }
 
-fn set_suspended(device: &Node, is_suspended: bool) {
+pub fn set_suspended(device: &Node, is_suspended: bool) {
     device.send_request("POST", "/v1/host", &json!({"suspended": is_suspended}));
     device.wait_for_state(if is_suspended { "offline" } else { "online" });
 }

@@ -145,7 +145,7 @@ impl ContentPlacer {
     pub fn record_logged_stripe(&mut self, manifest: &mut Manifest, stripe: &Arc<Stripe>, position: BatchPosition) {
         self.unsealed.entry(stripe.hash()).or_default().last_batch = position;
         if manifest.get_stripe(stripe.hash()).is_none() && !Mutation::UnlistedTailContent.is_enabled() {
-            manifest.insert_stripe(stripe.clone());
+            manifest.insert_stripe(Arc::new(Stripe { is_attachment: true, ..Stripe::clone(stripe) }));
         }
     }
 
@@ -166,6 +166,11 @@ impl ContentPlacer {
             RareState::UnusedContentDropped.record();
         }
         has_dropped
+    }
+
+    pub(super) fn sum_unsealed_bytes(&self, manifest: &Manifest) -> u64 {
+        let stripes = self.unsealed.keys().filter_map(|&hash| manifest.get_stripe(hash));
+        stripes.map(|stripe| u64::from(stripe.content.size)).sum()
     }
 
     /// Returns the oldest placement that stays unlisted in a manifest that seals the batch at `sealed` (rule D1).

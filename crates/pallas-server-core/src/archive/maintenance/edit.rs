@@ -66,13 +66,9 @@ impl Edit {
             | Self::RemoveAttachments(_)
             | Self::RewritePages(_)
             | Self::SetRestorePolicy(_) => Vec::new(),
-            Self::Relocate { hash, data_count, added, .. } => {
-                Vec::from_iter(manifest.get_stripe(*hash).map(|listed| Stripe {
-                    content: listed.content,
-                    data_count: *data_count,
-                    locations: added.clone(),
-                }))
-            }
+            Self::Relocate { hash, data_count, added, .. } => Vec::from_iter(
+                manifest.get_stripe(*hash).map(|listed| Stripe::new(listed.content, *data_count, added.clone())),
+            ),
         }
     }
 

@@ -215,7 +215,7 @@ impl Jobs {
                 let preferred = min_data_count..=data_count.max(min_data_count);
                 data_count = balances.find_data_count(space_use, preferred, incoming_bytes, equal_stripe_count)?;
             }
-            Some(Stripe { content, data_count, locations: Vec::new() })
+            Some(Stripe { content, data_count, locations: Vec::new(), is_attachment: lifetime == Lifetime::Permanent })
         };
         let stripes: Option<Vec<Stripe>> = new_contents.into_iter().map(create_stripe).collect();
         if let Purpose::Seal { sealed, .. } = job.purpose {

@@ -375,9 +375,10 @@ impl Maintenance {
                 return self.publisher.on_metadata_placed(context, &mut self.jobs, id, &built_hashes, new_stripes);
             }
             Purpose::Content => {
-                new_stripes
-                    .into_iter()
-                    .for_each(|stripe| self.content.on_placed(context.now, &mut self.manifest, id, stripe));
+                for stripe in new_stripes {
+                    context.state.ledger.stored_bytes += u64::from(stripe.content.size);
+                    self.content.on_placed(context.now, &mut self.manifest, id, stripe);
+                }
                 Vec::new()
             }
             Purpose::Seal { positions, sealed } | Purpose::Import { positions, sealed } => {
@@ -467,6 +468,7 @@ impl Maintenance {
         self.root = root;
         let previous = std::mem::replace(&mut self.manifest, manifest);
         let unused_content = self.content.on_committed(&previous, &mut self.manifest, self.root.sealed.batch);
+        context.state.ledger.stored_bytes += self.content.sum_unsealed_bytes(&self.manifest);
         self.garbage.add_unlisted(context, &previous, &self.manifest, jobs.last().copied());
         if !unused_content.is_empty() {
             self.garbage.expedite_deletions(&unused_content);

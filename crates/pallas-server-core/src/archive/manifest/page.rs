@@ -54,12 +54,20 @@ impl Page {
     pub(super) fn decode(payload: &[u8]) -> Result<Self, DecodeError> {
         if FORMAT.split_version(payload)?.0 == FORMAT.version {
             let record: PageRecord = FORMAT.decode(payload)?;
-            return record.into_page().ok_or_else(|| FORMAT.report_corruption("its columns do not match"));
+            return record
+                .into_page()
+                .map(Self::mark_attachments)
+                .ok_or_else(|| FORMAT.report_corruption("its columns do not match"));
         }
         let FlatPageRecord { mut stripes, attachment_count } =
             FLAT_FORMAT.decode_migrating(payload, &[migrate::<Vec<Arc<Stripe>>, _>])?;
         let attachments = stripes.split_off(stripes.len().saturating_sub(attachment_count));
-        Ok(Self { records: stripes, attachments, ..Self::default() })
+        Ok(Self { records: stripes, attachments, ..Self::default() }.mark_attachments())
+    }
+
+    fn mark_attachments(mut self) -> Self {
+        self.attachments.iter_mut().for_each(|stripe| Arc::make_mut(stripe).is_attachment = true);
+        self
     }
 }
 
@@ -156,7 +164,7 @@ impl PageRecord {
                 index = index.wrapping_add(index_step);
                 FragmentLocation { holder: holders[holder_index], index }
             });
-            Arc::new(Stripe { content, data_count, locations: locations.collect() })
+            Arc::new(Stripe::new(content, data_count, locations.collect()))
         };
         let [records, attachments, record_subpages, attachment_subpages] =
             stripes.map(|headers| headers.into_iter().map(&mut create_stripe).collect());

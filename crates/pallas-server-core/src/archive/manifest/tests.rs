@@ -6,11 +6,12 @@ use super::*;
 fn create_stripe(seed: u8, locations: &[(u8, u8)]) -> Arc<Stripe> {
     let create_location = |&(holder, index): &(u8, u8)| FragmentLocation { holder: HolderId([holder; 8]), index };
     let content = StripeContent { hash: Hash([seed; 32]), size: 1_000 };
-    Arc::new(Stripe { content, data_count: 2, locations: locations.iter().map(create_location).collect() })
+    Arc::new(Stripe::new(content, 2, locations.iter().map(create_location).collect()))
 }
 
 fn create_flat_page() -> Page {
     let (record, attachment) = (create_stripe(1, &[(7, 255), (9, 0)]), create_stripe(2, &[(9, 3), (8, 1), (8, 2)]));
+    let attachment = Arc::new(Stripe { is_attachment: true, ..Stripe::clone(&attachment) });
     Page { records: vec![record], attachments: vec![attachment], ..Page::default() }
 }
 

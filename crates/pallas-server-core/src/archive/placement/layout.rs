@@ -5,7 +5,7 @@
 use pallas_wire::quorum::FAULT_BOUND;
 use pallas_wire::stripe::Stripe;
 
-use super::planner::get_min_target_count;
+use super::planner::{get_min_target_count, get_stable_target};
 use crate::archive::config::ArchiveConfig;
 use crate::archive::context::Context;
 use crate::archive::manifest::Manifest;
@@ -47,6 +47,7 @@ pub struct Layout {
     max_expansion: f64,
     /// The fragment bytes that each stripe may take, however small it is.
     stripe_budget_bytes: f64,
+    attachment_expansion: f64,
     redundancy: Redundancy,
 }
 
@@ -66,6 +67,7 @@ impl Layout {
             max_expansion: affordable_expansion.min(context.config.max_expansion),
             stripe_budget_bytes: (affordable_expansion * mean_stripe_bytes)
                 .min(context.config.max_expansion * mean_stripe_bytes.max(MIN_BUDGETED_STRIPE_BYTES)),
+            attachment_expansion: context.config.attachment_expansion,
             redundancy,
         };
         let is_reachable = |&data_count: &u8| {
@@ -155,11 +157,27 @@ impl Layout {
             .min(MAX_SPREAD_COUNT)
     }
 
-    /// Returns the n of `stripe`.
+    /// Returns the n of `stripe`. An attachment has fewer fragments than records, because each costs the link as much again.
+    pub fn get_target_count(&self, stripe: &Stripe) -> usize {
+        let record_count = self.get_record_target_count(stripe);
+        match stripe.is_attachment {
+            true => record_count.min(self.redundancy.get_reduced_count(stripe.data_count, self.attachment_expansion)),
+            false => record_count,
+        }
+    }
+
+    /// Returns how many of the n fragments of `stripe` the stable devices hold. With a lower n they keep a larger share, so
+    /// that they still suffice alone.
+    pub fn get_stable_count(&self, stripe: &Stripe) -> usize {
+        let max_count = if stripe.is_attachment { self.get_target_count(stripe) * 5 / 11 } else { usize::MAX };
+        get_stable_target(self.get_record_target_count(stripe)).min(max_count)
+    }
+
+    /// Returns the n that `stripe` has if it holds records.
     ///
     /// Nothing codes an attachment again, so one from a smaller site keeps its low k, and each of its fragments is large. It
     /// gets the extra fragments of a low k only from idle storage.
-    pub fn get_target_count(&self, stripe: &Stripe) -> usize {
+    fn get_record_target_count(&self, stripe: &Stripe) -> usize {
         let target_count = self.redundancy.get_target_count(stripe.data_count);
         let size = u64::from(stripe.content.size);
         let site_data_count = u64::from(self.data_count).min(size / self.min_fragment_bytes);

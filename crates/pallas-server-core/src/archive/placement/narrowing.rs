@@ -7,7 +7,7 @@ use pallas_wire::quorum::FAULT_BOUND;
 use pallas_wire::simulation::RareState;
 use pallas_wire::stripe::{FragmentLocation, HolderId, Stripe};
 
-use super::planner::{Device, LostHolder, Planner, get_stable_target};
+use super::planner::{Device, LostHolder, Planner};
 use crate::archive::space::SpaceUse;
 
 const INDEX_COUNT: usize = 256;
@@ -83,7 +83,7 @@ impl Planner {
     fn is_class_depleted(&self, stripe: &Stripe, holder: HolderId) -> bool {
         let get_class = |holder| self.get_device(holder).map(|device| device.is_stable);
         let count = stripe.locations.iter().filter(|location| get_class(location.holder) == get_class(holder)).count();
-        let stable_target = get_stable_target(self.layout.get_target_count(stripe));
+        let stable_target = self.layout.get_stable_count(stripe);
         count
             < if get_class(holder) == Some(true) { stable_target } else { stable_target.max(stripe.data_count.into()) }
     }

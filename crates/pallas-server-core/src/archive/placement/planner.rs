@@ -215,7 +215,7 @@ impl Planner {
         let holders = || stripe.locations.iter().filter_map(|location| self.get_device(location.holder));
         let target_count = self.layout.get_target_count(stripe);
         let is_narrow = holders().count() < target_count - target_count / 8;
-        let stable_target = get_stable_target(target_count);
+        let stable_target = self.layout.get_stable_count(stripe);
         let lacks_stable = holders().filter(|device| device.is_stable).count() < stable_target - stable_target / 16;
         is_narrow
             || lacks_stable
@@ -255,7 +255,7 @@ impl Planner {
     /// Returns n, less the extra fragments that the stable devices hold if they are few.
     pub fn get_target_holder_count(&self, stripe: &Stripe) -> usize {
         let target_count = self.layout.get_target_count(stripe);
-        let stable_share = if self.stable_count > 0 { get_stable_target(target_count) } else { 0 };
+        let stable_share = if self.stable_count > 0 { self.layout.get_stable_count(stripe) } else { 0 };
         (target_count - stable_share.saturating_sub(self.stable_count)).min(self.devices.len())
     }
 
@@ -304,6 +304,7 @@ impl Planner {
     ) -> Vec<HolderId> {
         let (redundancy, data_count) = (self.redundancy, usize::from(stripe.data_count));
         let target_count = self.layout.get_target_count(stripe);
+        let stable_target = self.layout.get_stable_count(stripe);
         let (may_be_colocated, target_holder_count) = (self.may_be_colocated(), self.get_target_holder_count(stripe));
         let present_coverage = self.plan_present_coverage(stripe);
         let (layout, max_count) =
@@ -314,14 +315,14 @@ impl Planner {
         if is_narrow {
             let (is_stable, holder_count): (DeviceFilter, _) =
                 (|device| device.is_stable, get_safe_holder_count(data_count));
-            allocation.fill(is_stable, holder_count.max(get_stable_target(target_count)), 1);
+            allocation.fill(is_stable, holder_count.max(stable_target), 1);
             if allocation.count_holders(is_stable) >= holder_count {
                 return allocation.added_holders;
             }
         }
-        allocation.fill_class(|device| device.is_stable, get_stable_target(target_count), data_count);
+        allocation.fill_class(|device| device.is_stable, stable_target, data_count);
         if may_be_colocated {
-            let mobile_target = get_stable_target(target_count).max(data_count);
+            let mobile_target = stable_target.max(data_count);
             allocation.fill_class(|device| !device.is_stable, mobile_target, data_count);
         }
         allocation.fill(|_| true, target_count, 1);
@@ -333,7 +334,11 @@ impl Planner {
         allocation.space_use = space_use;
         allocation.add_holders(stripe.min_holder_count().max(safe_holder_count));
         allocation.space_use = spread_use;
-        allocation.fill(|_| true, redundancy.get_base_count(stripe.data_count), data_count.div_ceil(FAULT_BOUND + 1));
+        allocation.fill(
+            |_| true,
+            redundancy.get_base_count(stripe.data_count).min(target_count),
+            data_count.div_ceil(FAULT_BOUND + 1),
+        );
         let absent_count = allocation.count_fragments(|device| !device.is_present);
         let max_present_count = max_count.saturating_sub(absent_count);
         if let Some(coverage) = present_coverage.filter(|_| max_present_count > data_count + FAULT_BOUND) {

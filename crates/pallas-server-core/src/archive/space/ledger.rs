@@ -51,7 +51,7 @@ pub struct SpaceLedger {
     batch_segment_bytes: u64,
     /// The upper bound of an admitted large write whose last chunk is in no batch yet.
     pub large_write_segment_bytes: u64,
-    /// The size of the committed history. Summing the manifest would take too long for each batch.
+    /// The size of the committed history and of placed content. Summing the manifest would take too long for each batch.
     pub stored_bytes: u64,
     built_seal: Option<BuiltSeal>,
     jobs: BTreeMap<JobId, JobAccount>,

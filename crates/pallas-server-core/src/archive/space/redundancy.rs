@@ -77,6 +77,13 @@ impl Redundancy {
         compute_count(data_count).max(compute_count(1) - 1 + usize::from(data_count))
     }
 
+    /// As [`Self::get_target_count`], with an expansion of at most `max_expansion`.
+    pub fn get_reduced_count(&self, data_count: u8, max_expansion: f64) -> usize {
+        let factor = (max_expansion / self.expansion()).min(1.0);
+        let reduced_count = (self.get_target_count(data_count) as f64 * factor).round() as usize;
+        reduced_count.max(get_safe_holder_count(data_count.into())).min(self.get_target_count(data_count))
+    }
+
     /// Returns the limit on the fragments of a stripe with n = `target_count`, including those added to cover another shift.
     pub fn get_max_count(&self, target_count: usize) -> usize {
         let surplus_factor = ((self.compute_capacity_ratio() - MERGE_HEADROOM) / FULL_EXPANSION).clamp(1.0, 2.0);

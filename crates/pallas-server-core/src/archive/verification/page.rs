@@ -226,7 +226,7 @@ mod tests {
                 .map(|index| FragmentLocation { holder: HolderId([rng.random_range(0..12); 8]), index })
                 .collect();
             let content = StripeContent { hash: Hash::default(), size: 1 };
-            let stripe = Stripe { content, data_count: rng.random_range(1..16), locations };
+            let stripe = Stripe::new(content, rng.random_range(1..16), locations);
             let (mut holders, mut counts) = (stripe.count_fragments_by_holder(|_| true), FragmentCounts::default());
             holders.sort_unstable();
             holders.into_iter().for_each(|(_, count)| counts.add_holder(count));

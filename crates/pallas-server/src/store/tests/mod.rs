@@ -3,6 +3,7 @@
 mod authors;
 mod bulk_load;
 mod compact_blocks;
+mod content;
 mod damage;
 mod dictionaries;
 mod empty_ranges;

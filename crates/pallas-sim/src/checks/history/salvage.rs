@@ -87,8 +87,10 @@ impl History {
             return;
         };
         let changes = write.changes.iter().filter(|change| change.key == entry.key).cloned().collect();
-        self.writes
-            .insert(id, IssuedWrite { changes, predecessor: None, obligation: Obligation::Unaccepted, ..*write });
+        self.writes.insert(
+            id,
+            IssuedWrite { changes, predecessor: None, obligation: Obligation::Unaccepted, replacement: None, ..*write },
+        );
         let issued_at = self.erasures.issued_at.get(&original_id).copied();
         self.erasures.issued_at.extend(issued_at.map(|issued_at| (id, issued_at)));
     }

@@ -231,6 +231,7 @@ impl World {
         let (now, process_id) = (process.clock.get_local_time(environment.now), process.clock.process_id);
         storage.is_disk_full = environment.now < node.disk_full_end;
         storage.set_unreadable(environment.now < node.read_failure_end);
+        let has_background_uploads = process.machine.get_status().background_upload_count > 0;
         let recorded =
             process.shown_versions.drain(..).try_for_each(|shown| process.machine.record_read(storage, &shown));
         let result = recorded.and_then(|()| operation(process, now, storage)).and_then(|value| {
@@ -254,6 +255,9 @@ impl World {
             process.is_syncing = true;
             let latency = environment.draw_latency(environment.settings.max_disk_latency);
             environment.schedule_action(latency, Action::Device { index, process_id, task: DeviceTask::FinishFsync });
+        }
+        if has_background_uploads {
+            self.register_upload_writes(index);
         }
         result.ok()
     }

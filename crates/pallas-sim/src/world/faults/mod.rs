@@ -26,6 +26,8 @@ use crate::world::{Cut, ServerDisk, World};
 pub(crate) struct FaultPlan {
     /// Each fault strikes within a few effects after the next server enters its phase.
     pub phase_faults: Vec<(Phase, Fault)>,
+    /// The device that has last started an upload. The next crash of a device strikes it.
+    pub last_author: Option<usize>,
     pub last_death_time: Duration,
 }
 
@@ -120,7 +122,10 @@ impl World {
                 self.replace_server(server?);
                 (0..self.devices.len()).for_each(|device| self.restart_device(device, duration / 4));
             }
-            Fault::DeviceCrash => devices.into_iter().for_each(|device| self.restart_device(device, duration)),
+            Fault::DeviceCrash => {
+                let crashed = self.fault_plan.last_author.take().map_or(devices, |author| vec![author]);
+                crashed.into_iter().for_each(|device| self.restart_device(device, duration))
+            }
             Fault::DevicePause => {
                 self.devices[devices[0]].process.as_mut()?.clock.pause_process(now, duration, rng.random())
             }

@@ -1,6 +1,6 @@
 //! Backups of a server's disk, and their use as a seed directory.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use pallas_codec::entry::{LogEntry, WriteId};
@@ -10,7 +10,7 @@ use pallas_server_core::archive::ArchiveEvent;
 use pallas_server_core::archive::memory_workspace::MemoryWorkspace;
 use pallas_server_core::archive::worker::WorkspaceIo;
 use pallas_server_core::local_copy::{LocalManifest, LocalValue, list_retained_stripes};
-use pallas_server_core::{Event, LocalTail};
+use pallas_server_core::{EncryptedBatch, Event, LocalTail};
 use pallas_wire::stripe::verify_stripe;
 
 use super::ServerDisk;
@@ -57,6 +57,12 @@ impl SiteBackup {
     }
 }
 
+/// Returns the stripes that the intact ones of `batches` name (rule A2).
+pub(super) fn list_content_stripes(keyring: &Keyring, batches: &[StoredBatch]) -> BTreeSet<Hash> {
+    let decrypted = batches.iter().filter_map(|batch| EncryptedBatch::decrypt(keyring, batch.ciphertext.clone()).ok());
+    decrypted.flat_map(|encrypted| Vec::from_iter(encrypted.batch.iter_content_stripes())).collect()
+}
+
 fn list_write_ids(log: &[LogEntry]) -> Vec<WriteId> {
     log.chunk_by(|left, right| left.write_id == right.write_id).map(|entries| entries[0].write_id).collect()
 }
@@ -77,11 +83,16 @@ impl World {
         let backup = SiteBackup {
             value: value.clone(),
             keyring: self.environment.keyring.clone(),
-            stripes: list_retained_stripes([&value.summary]).into_iter().filter_map(read_stripe).collect(),
+            stripes: (&list_retained_stripes([&value.summary])
+                | &list_content_stripes(&self.environment.keyring, &disk.batches))
+                .into_iter()
+                .filter_map(read_stripe)
+                .collect(),
             batches: disk.batches.iter().filter(|batch| batch.is_synced).cloned().collect(),
             saved_writes: list_write_ids(&process.workers.live.log),
         };
         let mut damaged_stripes = value.summary.stripes.required.clone();
+        damaged_stripes.extend(backup.read_tail().writes.iter().filter_map(|admitted| admitted.get_content_stripe()));
         damaged_stripes.retain(|hash| !backup.stripes.contains_key(hash));
         for &hash in &damaged_stripes {
             self.environment.record_situation(Situation::BackupFoundDamagedStripe);

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use pallas_codec::entry::LogEntry;
+use pallas_codec::entry::{LogEntry, RecordKey};
 use pallas_codec::hash::Hash;
 use pallas_codec::keyring::{KeyId, Keyring};
 use pallas_model::execution::answer_from_log;
@@ -14,9 +14,11 @@ use pallas_server_core::archive::{ArchiveEffect, ArchiveEvent, JobId, Work, Work
 use pallas_server_core::local_copy::{LocalValue, list_retained_stripes};
 use pallas_server_core::salvage::QueryFailure;
 use pallas_server_core::{Effect, Event, GenesisState, StoreEffect, StoreEvent, run_store_effect};
+use pallas_wire::collection::CHUNK_COLLECTION;
 use pallas_wire::ids::{BatchPosition, BranchId, Epoch};
 use rand::Rng;
 
+use super::backup::list_content_stripes;
 use crate::action::ServerTask;
 use crate::checks::History;
 use crate::environment::{Environment, Situation};
@@ -262,12 +264,20 @@ impl World {
             Effect::Archive(ArchiveEffect::Run { job, workspace, mut work }) => {
                 if let Work::RetainStripes(hashes) = &mut work {
                     hashes.extend(list_retained_stripes(disk.values.iter().map(|local| &local.summary)));
+                    hashes.extend(list_content_stripes(&environment.keyring, &disk.batches));
                 }
                 let payloads = if let Work::BuildMetadata(payloads) = &work { payloads.clone() } else { Vec::new() };
+                let chunks = if let Work::BuildContent { chunks, .. } = &work { chunks.clone() } else { Vec::new() };
                 let result = workers.run_work(&mut disk.files, workspace, work);
                 let branch = workers.job_branches[&job];
                 match &result {
                     Ok(WorkOutput::Built { stripes, .. }) => {
+                        let keys = chunks
+                            .into_iter()
+                            .map(|chunk| RecordKey { collection: CHUNK_COLLECTION.into(), id: chunk.id });
+                        keys.for_each(|key| {
+                            self.history.uploads.stripe_chunks.entry(stripes[0].hash).or_default().push(key)
+                        });
                         for stripe in stripes.iter().filter(|_| environment.settings.has_erasures) {
                             let entries = workers.live.get_stripe_entries(stripe.hash).to_vec();
                             self.monitor.archive.stripe_entries.insert(stripe.hash, entries);

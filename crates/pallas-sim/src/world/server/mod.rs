@@ -217,6 +217,7 @@ impl World {
 
     fn start_effect(&mut self, index: usize, mut effect: Effect) {
         self.monitor.observe_effect(&mut self.environment, &self.history, &effect);
+        self.observe_content(&effect);
         self.check_partial_copy(index, &effect);
         if let Effect::AppendBatch { ciphertext, .. } = &effect {
             self.check_batch_key(index, ciphertext);

@@ -12,6 +12,38 @@ use crate::harness::{Site, wait_until};
 
 #[test]
 #[ignore = "needs Python, chromium and chromedriver"]
+fn a_photo_is_shown_at_once_and_saved_when_the_server_returns() {
+    let (mut site, mut primary, devices) = Site::start(7);
+    let tablet = Tablet::start(&mut site);
+    devices[0].save_write("PUT", "patients/ana", &json!({"name": "Ana"}));
+    tablet.wait_for_rows("#patients", &["Ana (saved)"]);
+    tablet.click_element("#patients button + button");
+    tablet.browser.wait_for_text("No photo.");
+    primary.kill();
+    tablet.device.wait_for_state("offline");
+    let take_photo = |width: u32| {
+        let svg = format!("`<svg xmlns='http://www.w3.org/2000/svg' width='{width}' height='9'/>` + ' '.repeat(9000)");
+        let file = format!("new File([{svg}], 'a', {{type: 'image/svg+xml'}})");
+        let select = "element.files = transfer.files, element.dispatchEvent(new Event('change'))";
+        let script = format!("(transfer => (transfer.items.add({file}), {select}))(new DataTransfer())");
+        tablet.evaluate_on_element("#photo-file", &script);
+        wait_until("the photo is shown", || tablet.evaluate_on_element("#photo", "element.naturalWidth") == width);
+        tablet.browser.wait_for_text("only on this device");
+    };
+
+    take_photo(10);
+    tablet.click_element("#cancel-photo");
+    tablet.browser.wait_for_text("No photo.");
+    take_photo(20);
+    primary.start();
+
+    tablet.browser.wait_for_text("Saved.");
+    let photo = devices[0].read_attachment("patients/ana/attachments/photo").unwrap();
+    assert!(String::from_utf8(photo).unwrap().contains("width='20'"));
+}
+
+#[test]
+#[ignore = "needs Python, chromium and chromedriver"]
 fn offline_work_of_two_tablets_is_pending_until_a_spare_has_rebuilt_the_site() {
     let (mut site, mut primary, _devices) = Site::start(7);
     let first = Tablet::start(&mut site);

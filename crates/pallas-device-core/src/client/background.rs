@@ -1,0 +1,228 @@
+//! Background uploads (rule A4). Each chunk waits outside the outbox until the server has placed it, so that no other
+//! write waits for it.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use pallas_codec::entry::{Operation, WriteId, WritePosition};
+use pallas_wire::attachment::{ATTACHMENT_CHUNK_BYTES, Attachment, AttachmentKey};
+use pallas_wire::envelope::WriteContext;
+use pallas_wire::simulation::{Mutation, RareState};
+use pallas_wire::write::{Change, MAX_SMALL_ATTACHMENT_BYTES};
+use serde::{Deserialize, Serialize};
+
+use super::Client;
+use crate::attachments::create_part_changes;
+use crate::cache::LOWEST_VERSION;
+use crate::idempotency::RequestDigests;
+use crate::outbox::{ChunkSummary, Outbox, delete_chunk, list_chunk_ids, load_chunk};
+use crate::recent_uploads::store_completion;
+use crate::rows::{load_row, store_row};
+use crate::storage::{Storage, StorageError, Table};
+use crate::{ClientError, UploadState};
+
+const ROW_PREFIX: &[u8] = b"upload/";
+
+#[derive(Debug, Serialize, Deserialize)]
+struct Row {
+    key: AttachmentKey,
+    content_type: String,
+    size: usize,
+    upload_id: String,
+    placeholder: WriteId,
+    /// That of the placeholder. All writes of the upload repeat it, so that none passes a later erasure (rule E4).
+    context: WriteContext,
+    /// The version of the attachment that the app had read.
+    read_version: WritePosition,
+    time_ms: i64,
+}
+
+impl Row {
+    fn create_attachment(&self) -> Attachment {
+        let (key, content_type, upload_id) = (self.key.clone(), self.content_type.clone(), self.upload_id.clone());
+        Attachment { key, content_type, size: self.size, upload_id }
+    }
+}
+
+#[derive(Debug)]
+struct BackgroundUpload {
+    row: Row,
+    attachment: Attachment,
+    /// The start of the first chunk that has no write yet.
+    next_offset: usize,
+    /// The offsets of the chunks that were missing or damaged when the store was loaded.
+    lost_offsets: Vec<usize>,
+}
+
+impl BackgroundUpload {
+    fn iter_offsets(&self) -> impl Iterator<Item = usize> + use<> {
+        (self.next_offset..self.attachment.size).step_by(ATTACHMENT_CHUNK_BYTES)
+    }
+
+    /// Returns `None` if the chunk at `offset` travels in its write, or is lost.
+    fn find_content(&self, offset: usize) -> Option<ChunkSummary> {
+        let size = ATTACHMENT_CHUNK_BYTES.min(self.attachment.size - offset);
+        (size > MAX_SMALL_ATTACHMENT_BYTES && !self.lost_offsets.contains(&offset))
+            .then(|| (self.attachment.create_chunk_key(offset).id, size))
+    }
+}
+
+/// By the outbox index of their placeholders.
+#[derive(Debug, Default)]
+pub(crate) struct BackgroundUploads(BTreeMap<u64, BackgroundUpload>);
+
+fn create_row_key(index: u64) -> Vec<u8> {
+    [ROW_PREFIX, &index.to_be_bytes()].concat()
+}
+
+impl BackgroundUploads {
+    /// Also deletes the chunks of no upload and no write, such as those of a request that a crash has interrupted.
+    pub fn load(storage: &mut dyn Storage, outbox: &Outbox) -> Result<Self, StorageError> {
+        let (mut uploads, mut unused_ids) = (BTreeMap::new(), list_chunk_ids(storage)?);
+        for row_key in storage.list_keys(Table::Content, ROW_PREFIX, usize::MAX)? {
+            let index =
+                row_key.strip_prefix(ROW_PREFIX).and_then(|bytes| bytes.try_into().ok()).map(u64::from_be_bytes);
+            let Some((index, row)) = index.zip(load_row::<Row>(storage, Table::Content, &row_key)?) else {
+                storage.delete(Table::Content, &row_key)?;
+                continue;
+            };
+            let attachment = row.create_attachment();
+            let mut upload = BackgroundUpload { row, attachment, next_offset: 0, lost_offsets: Vec::new() };
+            // A chunk that has a write is in the outbox, or was deleted with that write.
+            let is_waiting = |&offset: &usize| {
+                let id = upload.attachment.create_chunk_key(offset).id;
+                unused_ids.contains(&id) && outbox.find_chunk_owner(&id).is_none()
+            };
+            let last_offset = upload.iter_offsets().last().unwrap_or(0);
+            upload.next_offset = upload.iter_offsets().find(is_waiting).unwrap_or(last_offset);
+            for offset in upload.iter_offsets() {
+                let id = upload.attachment.create_chunk_key(offset).id;
+                upload.lost_offsets.extend(load_chunk(storage, &id)?.is_none().then_some(offset));
+                unused_ids.remove(&id);
+            }
+            uploads.insert(index, upload);
+        }
+        for id in unused_ids.iter().filter(|id| outbox.find_chunk_owner(id).is_none()) {
+            delete_chunk(storage, id)?;
+        }
+        Ok(Self(uploads))
+    }
+
+    pub fn has_placeholder(&self, write_id: WriteId) -> bool {
+        self.0.values().any(|upload| upload.row.placeholder == write_id)
+    }
+
+    pub fn count_uploads(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn sum_remaining_bytes(&self) -> u64 {
+        self.0.values().map(|upload| (upload.attachment.size - upload.next_offset) as u64).sum()
+    }
+
+    /// Oldest first, each with the bytes that have no write yet.
+    pub fn iter_uploads(&self) -> impl Iterator<Item = (&Attachment, usize)> {
+        self.0.values().map(|upload| (&upload.attachment, upload.attachment.size - upload.next_offset))
+    }
+
+    /// Iterates over the content that has no write yet, in the order in which it gets one.
+    pub fn iter_contents(&self) -> impl Iterator<Item = ChunkSummary> {
+        self.0.values().flat_map(|upload| upload.iter_offsets().filter_map(|offset| upload.find_content(offset)))
+    }
+
+    /// Deletes the upload with `upload_id`, and its chunks that have no write.
+    pub fn remove_upload(&mut self, storage: &mut dyn Storage, upload_id: &str) -> Result<(), StorageError> {
+        for (index, upload) in self.0.extract_if(.., |_, upload| upload.attachment.upload_id == upload_id) {
+            storage.delete(Table::Content, &create_row_key(index))?;
+            for offset in upload.iter_offsets() {
+                delete_chunk(storage, &upload.attachment.create_chunk_key(offset).id)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Client {
+    /// Logs the placeholder of `attachment`, whose chunks are stored, and queues those. Returns the placeholder's write.
+    pub(crate) fn start_background_upload(
+        &mut self,
+        storage: &mut dyn Storage,
+        attachment: Attachment,
+        time_ms: i64,
+        digests: Option<RequestDigests>,
+    ) -> Result<WriteId, ClientError> {
+        let read_version = self.find_read_version(storage, &attachment.key.create_descriptor_key())?;
+        let context =
+            WriteContext { has_unknown_read_versions: read_version.is_none(), ..self.outbox.create_context() };
+        let Attachment { key, content_type, size, upload_id } = attachment.clone();
+        let read_version = read_version.unwrap_or(LOWEST_VERSION);
+        let placeholder = self.get_next_write_id();
+        let row = Row { key, content_type, size, upload_id, placeholder, context, read_version, time_ms };
+        let index = self.outbox.indexes().end;
+        store_row(storage, Table::Content, &create_row_key(index), &row).map_err(ClientError::from_refused_row)?;
+        let empty = UploadState { attachment: Attachment { size: 0, ..attachment.clone() }, final_write: None };
+        let mut changes = create_part_changes(&empty, Bytes::new());
+        changes.push(attachment.create_change(attachment.key.create_placeholder_key()));
+        let result = self.submit_changes(storage, changes, time_ms, digests);
+        match result {
+            Ok(_) => {
+                let upload = BackgroundUpload { row, attachment, next_offset: 0, lost_offsets: Vec::new() };
+                self.background.0.insert(index, upload);
+            }
+            Err(_) => storage.delete(Table::Content, &create_row_key(index))?,
+        }
+        result
+    }
+
+    /// Appends the writes of the chunks that are placed. The last write of an upload is its completion.
+    pub(super) fn advance_background_uploads(&mut self, storage: &mut dyn Storage) -> Result<(), StorageError> {
+        while let Some(session) = self.session.as_ref().filter(|session| session.is_serving())
+            && let Some(mut entry) = self.background.0.first_entry()
+        {
+            let (upload, content_upload) = (entry.get(), &session.upload.content);
+            let (offset, content) = (upload.next_offset, upload.find_content(upload.next_offset));
+            // A server that takes content only in writes gets one chunk at a time.
+            let is_ready = match &content {
+                Some(_) if content_upload.is_declined => self.outbox.pending_indexes().is_empty(),
+                Some((id, _)) => content_upload.is_placed(id),
+                None => true,
+            };
+            if !is_ready {
+                break;
+            }
+            let chunk_id = upload.attachment.create_chunk_key(offset).id;
+            // Without a lost chunk, this write and all later ones of the upload are conflicts.
+            let chunk = load_chunk(storage, &chunk_id)?.unwrap_or_default();
+            let size = upload.attachment.size.min(offset + ATTACHMENT_CHUNK_BYTES);
+            let final_write = (size == upload.attachment.size).then(|| self.outbox.create_write(0, Vec::new()).id);
+            let state = UploadState { attachment: Attachment { size, ..upload.attachment.clone() }, final_write };
+            let mut changes = create_part_changes(&state, chunk);
+            if let Some(descriptor) = changes.last_mut().filter(|_| final_write.is_some()) {
+                descriptor.read_version = Some(upload.row.read_version);
+                // The descriptor stays last, so that the receipt has its position.
+                let deletion = Change::new(upload.attachment.key.create_placeholder_key(), Operation::Delete, "");
+                changes.insert(changes.len() - 1, deletion);
+            }
+            let context = match Mutation::CompletionKnowsLaterErasure.is_enabled() {
+                true => self.outbox.create_context(),
+                false => upload.row.context.clone(),
+            };
+            let write = self.outbox.create_write(upload.row.time_ms, changes);
+            if !self.outbox.append_write(storage, &write, context, |_| Ok(true))? {
+                break;
+            }
+            if write.find_content().is_none() {
+                delete_chunk(storage, &chunk_id)?;
+            }
+            entry.get_mut().next_offset = size;
+            if final_write.is_some() {
+                RareState::BackgroundUploadCompleted.record();
+                let (index, BackgroundUpload { row, .. }) = entry.remove_entry();
+                storage.delete(Table::Content, &create_row_key(index))?;
+                store_completion(storage, row.placeholder, state, row.time_ms)?;
+                self.retain_attached_deletions(storage, &write)?;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,40 @@
+//! The placeholder of a background upload, and when a later write supersedes it (rule A4).
+
+use pallas_codec::entry::{Operation, RecordKey, WritePosition};
+use pallas_wire::attachment::Attachment;
+use pallas_wire::collection::{ATTACHMENT_COLLECTION, PLACEHOLDER_COLLECTION};
+use pallas_wire::simulation::Mutation;
+use pallas_wire::write::{AdmittedWrite, Rules};
+
+use super::KeyState;
+
+/// Returns whether the upload of a placeholder at `version` is cancelled, or its attachment has changed since.
+pub fn is_placeholder_superseded<Error>(
+    upload: &Attachment,
+    version: WritePosition,
+    read_state: impl Fn(&RecordKey) -> Result<KeyState, Error>,
+) -> Result<bool, Error> {
+    Ok(read_state(&upload.key.create_descriptor_key())?.get_version() > version
+        || read_state(&upload.create_progress_key())?.get_deletion_position().is_some())
+}
+
+/// Returns whether `admitted` completes a background upload after a later placeholder, upload or deletion of its name.
+pub(super) fn is_superseded_completion<Error>(
+    admitted: &AdmittedWrite,
+    read_state: impl Fn(&RecordKey) -> Result<KeyState, Error>,
+) -> Result<bool, Error> {
+    let changes = &admitted.write.changes;
+    let [.., deletion, descriptor] = &changes[..] else { return Ok(false) };
+    let is_completion = admitted.authorization.rules >= Rules::V0_5
+        && (&*deletion.key.collection, deletion.operation) == (PLACEHOLDER_COLLECTION, Operation::Delete)
+        && descriptor.key.collection == ATTACHMENT_COLLECTION
+        && !Mutation::CompletionOverridesLaterWrite.is_enabled();
+    let Some(upload) = is_completion.then(|| Attachment::parse(&descriptor.key, &descriptor.value)).flatten() else {
+        return Ok(false);
+    };
+    let state = read_state(&deletion.key)?;
+    // Only a forced recovery can have lost the placeholder. A later completion deletes it.
+    let Some(placeholder) = state.to_record() else { return Ok(state.get_deletion_position().is_some()) };
+    Ok(Attachment::parse(&deletion.key, &placeholder.value).is_none_or(|named| named.upload_id != upload.upload_id)
+        || is_placeholder_superseded(&upload, placeholder.version, read_state)?)
+}

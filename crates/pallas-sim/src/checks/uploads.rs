@@ -1,0 +1,118 @@
+//! Checks the uploads of attachments (rules A1 to A4).
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use bytes::Bytes;
+use pallas_codec::entry::{LogEntry, Operation, RecordKey, WriteId};
+use pallas_codec::hash::Hash;
+use pallas_wire::attachment::{ATTACHMENT_CHUNK_BYTES, Attachment, get_progress_id, is_progress_key};
+use pallas_wire::collection::{ATTACHMENT_COLLECTION, CHUNK_COLLECTION, get_owning_collection};
+use pallas_wire::ids::Epoch;
+use pallas_wire::stripe::FragmentId;
+
+use super::erasure::ERASABLE_COLLECTION;
+use crate::environment::{Environment, Situation};
+use crate::violation::Check;
+
+/// Returns whether `key` is of an attachment of a record that the operator may erase.
+pub(crate) fn is_erasable_upload_key(key: &RecordKey) -> bool {
+    key.collection != ERASABLE_COLLECTION && get_owning_collection(key) == ERASABLE_COLLECTION
+}
+
+/// Returns the value of a chunk. It differs for each id, and compresses well, so that seals stay small.
+pub(crate) fn generate_chunk(chunk_id: &str, size: usize) -> Bytes {
+    Hash::compute(chunk_id.as_bytes()).0.into_iter().cycle().take(size).collect()
+}
+
+pub(crate) struct IssuedUpload {
+    pub device: usize,
+    pub time: Duration,
+    pub attachment: Attachment,
+    /// The first write of a background upload.
+    pub placeholder: Option<WriteId>,
+}
+
+#[derive(Default)]
+pub(crate) struct UploadMonitor {
+    /// By upload id.
+    pub issued: BTreeMap<String, IssuedUpload>,
+    /// The write that each cancellation has appended, by upload id.
+    pub cancellations: BTreeMap<String, WriteId>,
+    /// The fragments that each write names in the log of each epoch.
+    pub named_fragments: BTreeSet<(Epoch, FragmentId, WriteId)>,
+    /// The keys of the chunks in each stripe of content.
+    pub stripe_chunks: BTreeMap<Hash, Vec<RecordKey>>,
+}
+
+impl UploadMonitor {
+    /// Returns the upload whose chunk, progress record, placeholder or descriptor `entry` puts.
+    pub fn find_upload(&self, entry: &LogEntry) -> Option<&IssuedUpload> {
+        match Attachment::parse(&entry.key, &entry.value) {
+            Some(attachment) => self.issued.get(&attachment.upload_id),
+            None if entry.key.collection == CHUNK_COLLECTION && entry.operation == Operation::Put => {
+                self.issued.get(get_progress_id(&entry.key).split_once('\0')?.1)
+            }
+            None => None,
+        }
+    }
+
+    /// Checks the last entry of `log`. `is_ordered` is false after a forced recovery, and `is_accepted` tells whether a
+    /// device has accepted a write and cannot have forgotten it.
+    pub(super) fn check_last_entry(
+        &self,
+        environment: &mut Environment,
+        log: &[LogEntry],
+        is_ordered: bool,
+        is_accepted: impl Fn(WriteId) -> bool,
+    ) {
+        let Some((entry, earlier)) = log.split_last() else { return };
+        let Some(IssuedUpload { attachment, placeholder, .. }) = self.find_upload(entry) else { return };
+        let upload_id = &attachment.upload_id;
+        if entry.key.collection == CHUNK_COLLECTION && !is_progress_key(&entry.key) {
+            let mut offsets = (0..attachment.size).step_by(ATTACHMENT_CHUNK_BYTES);
+            let offset = offsets.find(|&offset| attachment.create_chunk_key(offset) == entry.key);
+            let size = offset.map(|offset| ATTACHMENT_CHUNK_BYTES.min(attachment.size - offset));
+            let is_intact = size.is_some_and(|size| entry.value == generate_chunk(&entry.key.id, size));
+            environment.require(Check::Rule("A1"), is_intact, format_args!("chunk {:?} is altered", entry.key.id));
+        }
+        if entry.key.collection != ATTACHMENT_COLLECTION || !entry.outcome.is_effective() || !is_ordered {
+            return;
+        }
+        environment.record_situation(Situation::AttachmentPublished);
+        let has_chunk = |offset| earlier.iter().any(|other| other.key == attachment.create_chunk_key(offset));
+        let is_whole = (0..attachment.size).step_by(ATTACHMENT_CHUNK_BYTES).all(has_chunk);
+        environment.require(
+            Check::Rule("A1"),
+            is_whole,
+            format_args!("upload {upload_id} is published without a chunk"),
+        );
+        let is_cancelled = self.cancellations.get(upload_id).is_some_and(|&deletion| is_accepted(deletion));
+        environment.require(
+            Check::Rule("A4"),
+            !is_cancelled,
+            format_args!("the cancelled upload {upload_id} is published"),
+        );
+        let Some(start) = earlier.iter().rposition(|other| Some(other.write_id) == *placeholder) else { return };
+        let is_overriding = earlier[start + 1..].iter().any(|other| {
+            other.key.id == entry.key.id && other.write_id != entry.write_id && other.outcome.is_effective()
+        });
+        environment.require(
+            Check::Rule("A4"),
+            !is_overriding,
+            format_args!("upload {upload_id} overrides a later write"),
+        );
+    }
+
+    /// Iterates over the background uploads whose placeholders `log` has, but neither their completions nor their ends.
+    pub fn iter_unfinished<'a>(&'a self, log: &'a [LogEntry]) -> impl Iterator<Item = &'a IssuedUpload> {
+        self.issued.values().filter(|upload| {
+            let key = upload.attachment.create_progress_key();
+            let is_end = |entry: &LogEntry| {
+                entry.key == key
+                    && Attachment::parse(&key, &entry.value).is_none_or(|state| state.size == upload.attachment.size)
+            };
+            log.iter().any(|entry| Some(entry.write_id) == upload.placeholder) && !log.iter().any(is_end)
+        })
+    }
+}
