@@ -5,6 +5,7 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::future::OptionFuture;
 use pallas_wire::airtime::LinkAdvice;
 use pallas_wire::transport::DiscoveryMode;
 use tokio::net::UdpSocket;
@@ -20,6 +21,7 @@ use crate::discovery::socket::{BoundEndpoint, bind_beacon_socket, create_endpoin
 use crate::discovery::subnet::list_subnets;
 use crate::discovery_packet::{Packet, PacketKind};
 use crate::incompatible_servers::IncompatibleServers;
+use crate::transport::dial_slots::{DialFields, HandshakeGate};
 use crate::transport::{ConnectionTable, quic};
 use crate::{BEACON_PORT, Credential, DEFAULT_SERVER_PORT, Endpoint, Event, NetworkError, PROTOCOL_VERSIONS, Refusal};
 
@@ -192,7 +194,7 @@ struct Dialer {
     wake_time: Instant,
     connections: BTreeMap<SocketAddr, quinn::Connection>,
     /// Wakes the task of each unfinished handshake when its server grants it.
-    grants: BTreeMap<SocketAddr, Arc<Notify>>,
+    grants: BTreeMap<SocketAddr, watch::Sender<Option<DialFields>>>,
     /// The last beacon that caused a handshake or a keep-alive, with its source and arrival time.
     last_beacon: Option<(SocketAddr, Packet, Instant)>,
     /// The address of a voter's silent connection, which the next beacon from there makes it test.
@@ -344,7 +346,7 @@ impl Dialer {
         if let Some(grant) =
             self.grants.get(&canonicalize_address(source)).filter(|_| packet.kind == PacketKind::DialGrant)
         {
-            grant.notify_one();
+            grant.send_replace(packet.dial_fields);
         }
         if packet.site_id != self.probe.site_id {
             self.table.record_refusal(source, Refusal::OtherSite);
@@ -394,7 +396,8 @@ impl Dialer {
                 Ok(()) => {
                     // Handshakes that time out may be what congests the link, so their retries are spread further.
                     let backoff = (timeout - FIRST_CONNECT_TIMEOUT).mul_f64(rand::random());
-                    let needs_grant = self.wake_time.elapsed() >= WAKE_DURATION;
+                    let needs_grant = self.wake_time.elapsed() >= WAKE_DURATION
+                        || DialFields::create_request(&self.bound.socket, 0, false).expects_slots();
                     // The requests must be ahead of the grants, so that the link is never idle.
                     let delay = if needs_grant { dial_delay / 2 } else { dial_delay + backoff };
                     self.start_handshake(address, delay, needs_grant, timeout)
@@ -421,16 +424,23 @@ impl Dialer {
             false => (PacketKind::DialRequest, self.get_dial_window()),
         };
         let (socket, request) = (self.bound.socket.clone(), Packet { kind, ..self.probe.clone() });
-        let grant = self.grants.entry(address).or_default().clone();
+        let grant = self.grants.entry(address).or_default().subscribe();
         self.tasks.spawn(async move {
             tokio::time::sleep(delay).await;
-            if needs_grant {
-                request_grant(&socket, &request, address, &grant, request_interval).await;
+            let mut slotted_flights = None;
+            if needs_grant
+                && let Some([first_start, second_start]) =
+                    request_grant(&socket, request, address, grant, request_interval, timeout > FIRST_CONNECT_TIMEOUT)
+                        .await
+            {
+                tokio::time::sleep_until(first_start).await;
+                slotted_flights = Some(HandshakeGate::new(&socket, address).send_flights(second_start));
             }
             // The certificate chain identifies the server, so the name is neither sent nor checked.
             let Ok(connecting) = quic.connect_with(config, address, "pallas") else {
                 return (address, Progress::Ended(DialOutcome::REFUSED));
             };
+            OptionFuture::from(slotted_flights).await;
             let progress = match tokio::time::timeout(timeout, connecting).await {
                 Ok(Ok(connection)) => Progress::Established(connection),
                 Ok(Err(error)) => {

@@ -9,6 +9,7 @@ use bytes::{Buf, BufMut};
 use pallas_wire::identity::SiteId;
 
 use crate::PROTOCOL_VERSIONS;
+use crate::transport::dial_slots::DialFields;
 
 /// The first byte has QUIC's fixed bit clear, so quinn discards these datagrams.
 const MAGIC: &[u8] = b"\0PLS";
@@ -32,11 +33,12 @@ pub struct Packet {
     pub versions: RangeInclusive<u16>,
     /// Random at each start of the sender, so that a device notices a restart at an unchanged address.
     pub instance_id: u32,
+    pub dial_fields: Option<DialFields>,
 }
 
 impl Packet {
     pub fn new(kind: PacketKind, site_id: SiteId) -> Self {
-        Self { kind, site_id, versions: PROTOCOL_VERSIONS, instance_id: rand::random() }
+        Self { kind, site_id, versions: PROTOCOL_VERSIONS, instance_id: rand::random(), dial_fields: None }
     }
 
     pub fn encode(&self) -> Vec<u8> {
@@ -48,6 +50,9 @@ impl Packet {
         datagram.put_u32(self.instance_id);
         // A device of release 0.4 sends dial requests only to a server that sets this flag.
         datagram.put_u8(1);
+        if let Some(fields) = &self.dial_fields {
+            postcard::to_io(fields, &mut datagram).expect("a vector accepts every write");
+        }
         datagram
     }
 
@@ -59,6 +64,7 @@ impl Packet {
             site_id: SiteId(fields.try_get_u128().ok()?.to_be_bytes()),
             versions: fields.try_get_u16().ok()?..=fields.try_get_u16().ok()?,
             instance_id: fields.try_get_u32().ok()?,
+            dial_fields: fields.get(1..).and_then(|fields| postcard::from_bytes(fields).ok()),
         })
     }
 }

@@ -14,6 +14,17 @@ pub struct AccessPoint {
     pub bssid: Option<Bssid>,
 }
 
+/// Devices of different cells never contend for the same airtime.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum CellId {
+    /// All devices of a site on which most report nothing. They may be in any number of cells.
+    #[default]
+    Unknown,
+    Frequency(u16),
+    /// An access point for which no device has reported a frequency. iOS reports none.
+    Bssid(Bssid),
+}
+
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum InvalidAccessPoint {
     #[error("frequency_mhz is {0}, but must be a frequency in MHz from 700 to 65535, such as 5180")]

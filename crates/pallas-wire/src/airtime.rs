@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::access_point::CellId;
 use crate::ids::ConnectionId;
 use crate::time::Instant;
 
@@ -92,6 +93,8 @@ pub struct ConnectionMeasurements {
     /// The shortest round trip of the last second.
     pub recent_round_trip: Option<Duration>,
     pub cost_sample: Option<CostSample>,
+    /// The cell that [`LinkPlan::cell_changes`] has last named.
+    pub cell: CellId,
 }
 
 /// How far the bursts of one connection have advanced. The sizes include parity and repairs.
@@ -103,7 +106,7 @@ pub struct BurstProgress {
     pub remaining_bytes: u64,
 }
 
-/// The small packets of all devices since the transport started.
+/// Packets that have contended for the channel.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct PacketCounts {
     /// Includes the lost ones.
@@ -113,25 +116,26 @@ pub struct PacketCounts {
     pub late: u64,
 }
 
-impl std::ops::Sub for PacketCounts {
-    type Output = Self;
-
-    fn sub(self, earlier: Self) -> Self {
-        Self { total: self.total - earlier.total, lost: self.lost - earlier.lost, late: self.late - earlier.late }
+impl std::ops::AddAssign for PacketCounts {
+    fn add_assign(&mut self, other: Self) {
+        *self = Self { total: self.total + other.total, lost: self.lost + other.lost, late: self.late + other.late };
     }
 }
 
 /// What the transport has measured of all connections together.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct LinkLoad {
     /// How long packets wait for the link.
     pub queue_delay: Duration,
     pub waiting_handshake_count: usize,
-    pub packet_counts: PacketCounts,
+    /// The packets of each cell since the last report.
+    pub packet_counts: Vec<(CellId, PacketCounts)>,
+    /// How many dial requests have reported that their last server had hidden stations.
+    pub hidden_hint_count: u64,
     /// The share of lost packets in bursts, which their radios repeat until they arrive.
     pub burst_loss: f64,
-    /// Until then, the transport has extended the window of the current [`Frame`] by slots for replies.
-    pub slots_end: Instant,
+    /// Until then, the transport has extended the windows of the current [`Frame`] and of the next by slots.
+    pub slot_ends: [Instant; 2],
 }
 
 /// Divides the link's time into periods, each of which starts with a window for short packets. Turns take the rest.
@@ -153,8 +157,6 @@ impl Frame {
 pub struct GatePolicy {
     /// The mean time between two packets of a device.
     pub spacing: Duration,
-    /// The mean time between two requests of a device. Those that wait leave together.
-    pub pace: Duration,
     /// Whether the retries of all devices at once could make the cell collapse.
     pub is_crowded: bool,
     /// A packet that is no reply waits for a window of this frame.
@@ -169,8 +171,19 @@ pub struct LinkPlan {
     /// Whether replies are likely to queue, so that devices should not take them for lost.
     pub is_congested: bool,
     pub policy: GatePolicy,
-    /// When the first packet of each newly granted burst should arrive.
-    pub turn_starts: Vec<(ConnectionId, Instant)>,
+    /// For each cell, the mean time between two requests of a device. Those that wait leave together.
+    pub paces: Vec<(CellId, Duration)>,
+    pub cell_changes: Vec<(ConnectionId, CellId)>,
+    pub timed_turns: Vec<TimedTurn>,
+}
+
+/// A newly granted burst.
+#[derive(Clone, Copy, Debug)]
+pub struct TimedTurn {
+    pub connection: ConnectionId,
+    /// When its first packet should arrive.
+    pub start_time: Instant,
+    pub airtime: Duration,
 }
 
 /// Three packets, which yield a sample even if one is lost.

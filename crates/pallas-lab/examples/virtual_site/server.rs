@@ -155,7 +155,7 @@ impl ServerNode {
 
     fn handle_event(&mut self, event: Event) {
         let now = self.get_time();
-        self.machine.record_link_load(now, self.endpoint.get_link_load());
+        self.machine.record_link_load(now, self.endpoint.take_link_load());
         self.machine.handle(now, event);
         self.endpoint.apply_link_plan(self.start_time, self.machine.take_link_plan());
         while let Some(effect) = self.machine.poll_effect() {

@@ -7,11 +7,12 @@ use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 
 use crate::discovery_packet::{Packet, PacketKind};
 use crate::transport::QueueMonitor;
+use crate::transport::dial_slots::DialFields;
 use crate::transport::shared_socket::SharedSocket;
 
 /// The number of concurrent handshakes grows by a step with each that finishes in time, and shrinks with each other one.
@@ -112,21 +113,27 @@ impl Admission {
     }
 }
 
-/// The device's side. Repeats `request` at doubling intervals until `grant` is notified.
+/// The device's side. Repeats `request` at doubling intervals until `grant` changes. Returns the starts of the slots
+/// that it grants, if any.
 pub async fn request_grant(
     socket: &SharedSocket,
-    request: &Packet,
+    request: Packet,
     server: SocketAddr,
-    grant: &Notify,
+    mut grant: watch::Receiver<Option<DialFields>>,
     first_interval: Duration,
-) {
+    is_retry: bool,
+) -> Option<[Instant; 2]> {
+    let start_time = Instant::now();
+    let get_clock_ms = || start_time.elapsed().as_millis() as u16;
     for attempt_index in 0..MAX_REQUEST_COUNT {
-        socket.send_packet(request, server, None);
+        let dial_fields = Some(DialFields::create_request(socket, get_clock_ms(), is_retry));
+        socket.send_packet(&Packet { dial_fields, ..request.clone() }, server, None);
         let interval = MAX_REQUEST_INTERVAL.min(first_interval * (1 << attempt_index));
-        if tokio::time::timeout(interval, grant.notified()).await.is_ok() {
-            return;
+        if tokio::time::timeout(interval, grant.changed()).await.is_ok() {
+            return grant.borrow().and_then(|fields| fields.get_slot_starts(get_clock_ms()));
         }
     }
+    None
 }
 
 #[cfg(test)]

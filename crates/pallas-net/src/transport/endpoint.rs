@@ -9,7 +9,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::TryStreamExt;
 use futures_util::future::join_all;
-use pallas_wire::airtime::{BurstProgress, ConnectionMeasurements, CostSample, LinkAdvice, LinkLoad, LinkPlan};
+use pallas_wire::airtime::{
+    BurstProgress, ConnectionMeasurements, CostSample, LinkAdvice, LinkLoad, LinkPlan, TimedTurn,
+};
 use pallas_wire::compatibility::Release;
 use pallas_wire::identity::{Peer, Role, Site};
 use pallas_wire::ids::ConnectionId;
@@ -252,6 +254,8 @@ impl ConnectionTable {
             if queue.has_contact.swap(false, Ordering::Relaxed) {
                 liveness.record_exchange_contact();
             }
+            liveness.has_hidden_stations =
+                queue.gate.lock().has_hidden_stations() || !self.socket.link_state.lock().policy.spacing.is_zero();
             match liveness.check(counts, self.get_keep_alive_factor(id)) {
                 Verdict::Unresponsive => return ConnectionFailure::Unresponsive,
                 Verdict::KeepAliveDue if sends_keep_alives => {
@@ -398,15 +402,21 @@ impl Endpoint {
     pub fn apply_link_plan(&self, origin: Instant, plan: LinkPlan) {
         let table = &self.0.table;
         table.socket.service_time.is_congested.store(plan.is_congested, Ordering::Relaxed);
-        let mut link_state = table.socket.link_state.lock();
-        (link_state.policy, link_state.origin) = (plan.policy, origin);
-        drop(link_state);
-        for (id, start_time) in plan.turn_starts {
-            table
-                .connections
-                .lock()
-                .entry(id)
-                .and_modify(|open| open.exchange_queue.set_turn_start(origin + start_time.0));
+        if table.socket.link_state.lock().apply_plan(origin, &plan) {
+            table.connections.lock().values().for_each(|open| open.exchange_queue.request_advice());
+        }
+        for (id, cell) in plan.cell_changes {
+            table.connections.lock().entry(id).and_modify(|open| open.exchange_queue.set_cell(cell));
+        }
+        let has_slots = table.socket.link_state.lock().get_service_frame().is_some();
+        for TimedTurn { connection: id, start_time, airtime } in plan.timed_turns {
+            if let Some(OpenConnection { exchange_queue: queue, .. }) = table.connections.lock().get(&id) {
+                if has_slots {
+                    queue.start_slotted_turn(airtime);
+                } else {
+                    queue.set_turn_start(origin + start_time.0);
+                }
+            }
         }
     }
 
@@ -441,6 +451,7 @@ impl Endpoint {
             min_round_trip: exchange_queue.min_round_trip.lock().get_minimum().unwrap_or_else(|| connection.min_rtt()),
             recent_round_trip: exchange_queue.get_recent_round_trip(),
             cost_sample: cost_sample.take(),
+            cell: exchange_queue.get_cell(),
         })
     }
 
@@ -452,14 +463,15 @@ impl Endpoint {
         }
     }
 
-    pub fn get_link_load(&self) -> LinkLoad {
-        let (table, link_state) = (&self.0.table, self.0.table.socket.link_state.lock());
+    pub fn take_link_load(&self) -> LinkLoad {
+        let (table, mut link_state) = (&self.0.table, self.0.table.socket.link_state.lock());
         LinkLoad {
             queue_delay: table.queue_monitor.get_delay(Instant::now()),
             waiting_handshake_count: table.admission.count_waiting_devices(),
-            packet_counts: link_state.packet_counts,
+            packet_counts: link_state.take_packet_counts(),
+            hidden_hint_count: link_state.hidden_hint_count,
             burst_loss: link_state.burst_loss,
-            slots_end: link_state.get_slots_end(),
+            slot_ends: link_state.get_slot_ends(Instant::now()),
         }
     }
 

@@ -2,15 +2,18 @@
 //!
 //! Stations that cannot hear each other destroy each other's packets, and a radio repeats an aggregate frame for half a
 //! second. So the server tells each device when to send: its burst at the start of its turn, and anything else in the
-//! *window* of a frame, or one packet at a time.
+//! *window* of a frame, or one packet at a time. A packet that is too long for a window waits for a [`Slot`].
 
 use std::ops::Range;
 use std::time::Duration;
 
+use pallas_wire::airtime::ByteCost;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use super::burst::BurstConditions;
+use super::slot::{Slot, SlotAdvice, SlotRequest};
+use super::slot_calendar::MAX_SLOT_DELAY;
 
 /// A packet of the server that does not defer its reply opens the gate for this long, which covers an fsync.
 const REPLY_PERIOD: Duration = Duration::from_millis(300);
@@ -25,9 +28,30 @@ const ADVICE_LIFETIME: Duration = Duration::from_secs(3);
 const CAUTIOUS_SPACING: Duration = Duration::from_millis(12);
 /// From this many unanswered retries on, packets have the second spacing.
 const MIN_BACKOFF_RETRY_COUNT: u32 = 3;
+/// The count is higher once the server has found hidden stations, because the retries then have no probes.
+const MIN_HIDDEN_BACKOFF_RETRY_COUNT: u32 = 5;
 const BACKOFF_SPACING: Duration = Duration::from_millis(400);
+/// One packet in each window.
+const MIN_VERY_SLOW_SPACING: Duration = Duration::from_millis(70);
 /// Bounds what a server can impose.
 const MAX_DELAY: Duration = Duration::from_secs(1);
+/// Among hidden stations, a packet needs a slot if it exceeds both this airtime and this size.
+const MAX_WINDOW_AIRTIME: Duration = Duration::from_micros(900);
+const MAX_SHORT_PACKET_BYTES: usize = 200;
+/// The headers of UDP, IP and Wi-Fi.
+const FRAME_OVERHEAD_BYTES: usize = 72;
+/// In nanoseconds for each byte. A lower cost cannot be told from the noise of its measurement.
+const MIN_SLOW_COST: u32 = 900;
+const MIN_VERY_SLOW_COST: u32 = 2_500;
+/// A device assumes this cost if it is unmeasured, or if this many retries are unanswered.
+const ASSUMED_COST: u32 = 4_000;
+const MIN_SLOW_RETRY_COUNT: u32 = 2;
+/// The frames of a restore are longer, and a slow device's turn fits into one.
+const MAX_SLOTTED_TURN_PERIOD: Duration = Duration::from_millis(250);
+/// A slow device multiplies the pace by its relative cost to this power.
+const PACE_COST_EXPONENT: f64 = 0.25;
+/// Radios repeat the packets of slow devices for longer, so the very slow ones use only this part of a window.
+const SLOW_WINDOW_SHARE: f64 = 0.75;
 
 /// A time on the wrapping clock of the device's timestamps, in milliseconds.
 pub type DeviceTime = [u8; 2];
@@ -41,8 +65,27 @@ pub struct GateAdvice {
     pub pace_ms: u16,
     /// Whether the retries of all devices at once could make the cell collapse.
     pub is_crowded: bool,
+    /// What the device's bytes cost, once its packets have shown that.
+    pub cost: Option<ByteCost>,
     pub turn: Option<TurnAdvice>,
     pub frame: Option<FrameAdvice>,
+}
+
+/// Follows each packet of a device's exchange, from release 0.5.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Departure {
+    /// Each with what the packet's timestamp omits, in 256ths of a millisecond.
+    Contended(u8),
+    SlotStart(u8),
+    /// The packet has waited in the radio for an earlier one, so its delay shows nothing.
+    SlotRest,
+}
+
+/// A datagram that belongs to no channel, and so overtakes the packets that wait for a slot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum GatePacket {
+    Request(SlotRequest, Departure),
+    Grant(Option<SlotAdvice>, GateAdvice),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -78,7 +121,14 @@ struct Windows {
     period: Duration,
 }
 
-#[derive(Debug)]
+impl Windows {
+    /// Returns the start of the last window that does not start after `time`.
+    fn find_start(self, time: Instant) -> Instant {
+        self.origin + self.period * (time - self.origin).div_duration_f64(self.period) as u32
+    }
+}
+
+#[derive(Clone, Debug)]
 pub struct Gate {
     spacing: Duration,
     pace: Duration,
@@ -95,6 +145,26 @@ pub struct Gate {
     /// When packets may leave outside a window.
     reply_period: Range<Instant>,
     next_send_time: Instant,
+    has_advice: bool,
+    pub cost: Option<ByteCost>,
+    pub slot: Slot,
+    /// Whether long packets wait for a slot.
+    pub uses_slots: bool,
+}
+
+/// Returns the milliseconds from `clock_ms` to `time`.
+fn compute_delay_ms(clock_ms: u16, time: DeviceTime) -> i64 {
+    u16::from_le_bytes(time).wrapping_sub(clock_ms).cast_signed().into()
+}
+
+/// Returns the time from `clock_ms` to the `start` of a slot, unless that has passed.
+pub fn compute_slot_delay(clock_ms: u16, start: DeviceTime) -> Option<Duration> {
+    let delay_ms = compute_delay_ms(clock_ms, start).try_into().ok()?;
+    Some(Duration::from_millis(delay_ms).min(MAX_SLOT_DELAY + MAX_DELAY))
+}
+
+pub fn is_slow(cost: ByteCost) -> bool {
+    cost >= ByteCost::from(MIN_SLOW_COST)
 }
 
 impl Gate {
@@ -110,29 +180,40 @@ impl Gate {
             turn_start: now,
             reply_period: now..now,
             next_send_time: now,
+            has_advice: false,
+            cost: None,
+            slot: Slot::new(now),
+            uses_slots: false,
         }
     }
 
     /// `clock_ms` is the time of the device's timestamps at `now`.
     pub fn apply_advice(&mut self, now: Instant, clock_ms: u16, advice: GateAdvice) {
-        let get_delay_ms = |time| i64::from(u16::from_le_bytes(time).wrapping_sub(clock_ms).cast_signed());
+        let get_delay_ms = |time| compute_delay_ms(clock_ms, time);
+        // Hidden stations may have appeared because phones have moved away from the access point.
+        let is_new_verdict = advice.spacing_ms > 0 && self.spacing.is_zero() && self.has_advice;
+        self.cost = advice.cost.or(self.cost.filter(|&cost| !is_new_verdict || is_slow(cost)));
+        self.has_advice = true;
         self.spacing = Duration::from_millis(advice.spacing_ms.into());
-        self.next_send_time = self.next_send_time.min(now + self.spacing);
         self.pace = Duration::from_millis(advice.pace_ms.into());
         self.caution_start = advice.is_crowded.then_some(now + ADVICE_LIFETIME);
         if let Some(turn) = advice.turn {
             let delay_ms = get_delay_ms(turn.start).clamp(0, turn.max_delay_ms.into());
             self.turn_start = now + MAX_DELAY.min(Duration::from_millis(delay_ms as u64));
         }
+        let window_share = if self.is_very_slow() { SLOW_WINDOW_SHARE } else { 1.0 };
         self.windows = advice.frame.and_then(|frame| {
             let period_ms = i64::from(frame.period_ms).min(MAX_DELAY.as_millis() as i64);
             let age_ms = (-get_delay_ms(frame.window_start)).checked_rem_euclid(period_ms)?;
             Some(Windows {
                 origin: now.checked_sub(Duration::from_millis(age_ms as u64))?,
-                duration: Duration::from_millis(frame.window_ms.into()),
+                duration: Duration::from_millis(frame.window_ms.into()).mul_f64(window_share),
                 period: Duration::from_millis(period_ms as u64),
             })
         });
+        self.uses_slots = self.windows.is_some() && !self.spacing.is_zero();
+        let max_spacing = if self.has_slotted_turns() { self.get_spacing(now) } else { self.spacing };
+        self.next_send_time = self.next_send_time.min(now + max_spacing);
         self.reply_period = match advice.frame.map_or(ReplyRule::AtOnce, |frame| frame.reply) {
             ReplyRule::AtOnce => now..now + REPLY_PERIOD,
             ReplyRule::InWindow => now..now,
@@ -143,18 +224,88 @@ impl Gate {
         };
     }
 
+    /// Ignores a slot whose advice has arrived too late. The request is then repeated.
+    pub fn apply_slot(&mut self, now: Instant, clock_ms: u16, advice: SlotAdvice) {
+        if let Some(delay) = compute_slot_delay(clock_ms, advice.start) {
+            self.slot.open_slot(now + delay, Duration::from_micros(advice.airtime_micros.into()));
+        }
+    }
+
+    /// Returns the airtime of a datagram of `byte_count` bytes.
+    pub fn estimate_airtime(&self, byte_count: usize) -> Duration {
+        let may_be_slow = match self.cost {
+            Some(_) => self.retry_count >= MIN_SLOW_RETRY_COUNT,
+            None => true,
+        };
+        let assumed_cost = if may_be_slow { ASSUMED_COST.into() } else { ByteCost::MIN };
+        let cost = self.cost.filter(|&cost| is_slow(cost)).unwrap_or(assumed_cost);
+        cost.get_airtime((byte_count + FRAME_OVERHEAD_BYTES) as u64)
+    }
+
+    /// Returns whether even the short packets of this device collide for milliseconds.
+    fn is_very_slow(&self) -> bool {
+        self.cost.is_some_and(|cost| cost >= ByteCost::from(MIN_VERY_SLOW_COST))
+    }
+
+    fn get_pace_factor(&self) -> f64 {
+        let cost = self.cost.filter(|&cost| is_slow(cost));
+        cost.map_or(1.0, |cost| cost.get_ratio(ByteCost::MIN).powf(PACE_COST_EXPONENT))
+    }
+
+    /// The gate of a server holds only long packets, and has no windows.
+    fn is_server(&self) -> bool {
+        self.uses_slots && self.windows.is_none()
+    }
+
+    pub fn needs_slot(&self, byte_count: usize) -> bool {
+        self.uses_slots
+            && !(self.is_server() && self.cost.is_none())
+            && byte_count > MAX_SHORT_PACKET_BYTES
+            && self.estimate_airtime(byte_count) > MAX_WINDOW_AIRTIME
+    }
+
+    /// A server's QUIC packets belong to bulk transfers, whose aggregate frames are long even for a fast device.
+    pub fn needs_slot_for_datagram(&self, byte_count: usize) -> bool {
+        if self.is_server() {
+            self.cost.is_some() && byte_count > MAX_SHORT_PACKET_BYTES
+        } else {
+            self.needs_slot(byte_count)
+        }
+    }
+
+    /// Returns whether the frames are so short that bursts need slots too.
+    pub fn has_slotted_turns(&self) -> bool {
+        self.uses_slots && self.windows.is_some_and(|windows| windows.period <= MAX_SLOTTED_TURN_PERIOD)
+    }
+
+    /// Returns whether a slot may hold too few packets of a burst for its parity and its cost sample.
+    pub fn avoids_bursts(&self) -> bool {
+        self.has_slotted_turns() && self.cost.is_none_or(is_slow)
+    }
+
+    pub fn has_hidden_stations(&self) -> bool {
+        !self.spacing.is_zero()
+    }
+
     /// Returns whether packets may have to wait, so that each one counts.
     pub fn is_restrictive(&self, now: Instant) -> bool {
         !self.get_spacing(now).is_zero()
+            || self.uses_slots
             || self.turn_start > now
             || (self.windows.is_some() && !self.reply_period.contains(&now))
     }
 
     /// The server cannot reach a device during a collapse, so one whose retries are unanswered backs off by itself.
     fn get_spacing(&self, now: Instant) -> Duration {
+        let min_count =
+            if self.has_hidden_stations() { MIN_HIDDEN_BACKOFF_RETRY_COUNT } else { MIN_BACKOFF_RETRY_COUNT };
         match self.caution_start {
-            Some(_) if self.retry_count >= MIN_BACKOFF_RETRY_COUNT => BACKOFF_SPACING,
+            Some(_) if self.retry_count >= min_count => BACKOFF_SPACING,
             Some(time) if time <= now && self.retry_count > 0 => self.spacing.max(CAUTIOUS_SPACING),
+            // The pace holds back only requests, but the other packets of such devices suffice to jam a window.
+            _ if self.has_slotted_turns() && self.is_very_slow() => {
+                self.pace.mul_f64(self.get_pace_factor() / 2.0).clamp(MIN_VERY_SLOW_SPACING, MAX_DELAY)
+            }
             _ => self.spacing,
         }
     }
@@ -172,7 +323,7 @@ impl Gate {
     pub fn get_send_time(&self, time: Instant) -> Instant {
         let time = time.max(self.next_send_time).max(self.turn_start).max(self.reply_period.start);
         let Some(windows) = self.windows.filter(|_| time >= self.reply_period.end) else { return time };
-        let start = windows.origin + windows.period * (time - windows.origin).div_duration_f64(windows.period) as u32;
+        let start = windows.find_start(time);
         if time <= start + windows.duration + TIMER_TOLERANCE {
             time
         } else {
@@ -187,7 +338,7 @@ impl Gate {
     }
 
     pub fn record_request(&mut self, now: Instant) {
-        self.last_request = (now, rand::random_range(0.5..1.5));
+        self.last_request = (now, rand::random_range(0.5..1.5) * self.get_pace_factor());
     }
 
     pub fn record_send(&mut self, now: Instant) {

@@ -1,13 +1,17 @@
 //! What all connections of an endpoint share of the link: the server's plan for it, and what their packets have shown.
 
-use std::collections::VecDeque;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use pallas_wire::airtime::{Frame, GatePolicy, PacketCounts};
+use pallas_wire::access_point::CellId;
+use pallas_wire::airtime::{ByteCost, Frame, GatePolicy, LinkPlan, PacketCounts};
+use pallas_wire::time::Instant as PlanTime;
 use tokio::time::Instant;
 
 use super::burst::BurstConditions;
-use super::gate::{DeviceTime, FrameAdvice, GateAdvice, ReplyRule, TurnAdvice};
+use super::gate::{FrameAdvice, GateAdvice, ReplyRule, TurnAdvice};
+use super::peer_clock::PeerClock;
+use super::slot_calendar::{SlotCalendar, SlotDemand};
 
 /// A packet is late if it arrives this long after its timestamp predicts. Its radio has then repeated it, or has waited.
 const LATE_PACKET_DELAY: Duration = Duration::from_millis(8);
@@ -18,14 +22,6 @@ const LOSS_AVERAGING_COUNT: f64 = 2_000.0;
 const RATE_AVERAGING_COUNT: f64 = 8.0;
 /// A higher loss is that of an overflowing queue, which parity would only lengthen.
 const MAX_LOSS: f64 = 0.12;
-/// The period of a device's timestamps.
-const CLOCK_PERIOD_MICROS: u64 = 1_000 << 16;
-/// The clock follows the least delayed of this many packets. Lateness compares with fewer, so that it soon follows a
-/// lasting change of the delay.
-const CLOCK_SAMPLE_COUNT: usize = 6;
-const LATENESS_SAMPLE_COUNT: usize = 3;
-/// Two clocks drift apart by at most this fraction, so an old sample counts as that much later.
-const MAX_DRIFT_DIVISOR: u32 = 20_000;
 /// A window that takes less than this fraction of its frame has no space for replies, which get slots behind it.
 const SLOTTED_PERIOD_MULTIPLE: u32 = 4;
 /// A slot is allocated at least this long before its window, whose next turn is then not granted yet.
@@ -35,17 +31,29 @@ const REPLY_SLOT_AIRTIME: Duration = Duration::from_micros(600);
 /// A repeated request for a turn still carries its advice.
 const TURN_ADVICE_LIFETIME: Duration = Duration::from_secs(1);
 
+#[derive(Debug, Default)]
+struct CellState {
+    pace: Duration,
+    calendar: SlotCalendar,
+    /// Since they were last taken.
+    packet_counts: PacketCounts,
+}
+
 #[derive(Debug)]
 pub struct LinkState {
     pub policy: GatePolicy,
     /// The origin of the times in `policy`.
     pub origin: Instant,
-    pub packet_counts: PacketCounts,
+    cells: BTreeMap<CellId, CellState>,
     pub burst_loss: f64,
     packets_per_second: f64,
-    slots_end: Instant,
+    /// How many dial requests have reported that their last server had hidden stations.
+    pub hidden_hint_count: u64,
     /// On a device: whether a path has dropped the full packets of a burst.
     pub has_narrow_path: bool,
+    /// On a device: what the last server has measured of its link.
+    pub own_cost: Option<ByteCost>,
+    pub had_hidden_stations: bool,
 }
 
 impl Default for LinkState {
@@ -54,22 +62,56 @@ impl Default for LinkState {
         Self {
             policy: GatePolicy::default(),
             origin: Instant::now(),
-            packet_counts: PacketCounts::default(),
+            cells: BTreeMap::new(),
             burst_loss: f64::from(conditions.loss_per_mille) / 1000.0,
             packets_per_second: conditions.packets_per_second.into(),
-            slots_end: Instant::now(),
+            hidden_hint_count: 0,
             has_narrow_path: false,
+            own_cost: None,
+            had_hidden_stations: false,
         }
     }
 }
 
 impl LinkState {
+    /// The times in `plan` count from `origin`. Returns whether all devices must learn its policy at once.
+    pub fn apply_plan(&mut self, origin: Instant, plan: &LinkPlan) -> bool {
+        let previous = std::mem::replace(&mut self.policy, plan.policy);
+        self.origin = origin;
+        let now = self.to_plan_time(Instant::now());
+        self.cells.retain(|cell, _| plan.paces.iter().any(|(other, _)| other == cell));
+        for &(cell, pace) in &plan.paces {
+            let state = self.cells.entry(cell).or_default();
+            state.pace = pace;
+            match plan.policy.frame {
+                Some(frame) if previous.frame == Some(frame) => state.calendar.remove_past_frames(frame, now),
+                _ => state.calendar = SlotCalendar::default(),
+            }
+        }
+        let has_new_frame = previous.frame.is_none() && plan.policy.frame.is_some();
+        !plan.policy.spacing.is_zero() && (previous.spacing.is_zero() || has_new_frame)
+    }
+
+    fn to_plan_time(&self, time: Instant) -> PlanTime {
+        PlanTime(time - self.origin)
+    }
+
+    /// A connection learns of a change of the cells only with its next message, and uses the first one until then.
+    fn get_cell(&mut self, cell: CellId) -> &mut CellState {
+        let first_cell = self.cells.keys().next().copied().filter(|_| !self.cells.contains_key(&cell));
+        self.cells.entry(first_cell.unwrap_or(cell)).or_default()
+    }
+
     /// Records a packet that has taken `delay` longer than usual, after `lost_count` lost ones.
-    pub fn record_packet(&mut self, delay: Duration, lost_count: u32) {
-        let lost_count = if lost_count <= MAX_GAP_PACKETS { lost_count.into() } else { 0 };
-        self.packet_counts.total += 1 + lost_count;
-        self.packet_counts.lost += lost_count;
-        self.packet_counts.late += u64::from(delay > LATE_PACKET_DELAY);
+    pub fn record_packet(&mut self, cell: CellId, delay: Duration, lost_count: u32) {
+        let lost = if lost_count <= MAX_GAP_PACKETS { lost_count.into() } else { 0 };
+        self.get_cell(cell).packet_counts +=
+            PacketCounts { total: 1 + lost, lost, late: (delay > LATE_PACKET_DELAY).into() };
+    }
+
+    pub fn take_packet_counts(&mut self) -> Vec<(CellId, PacketCounts)> {
+        let cells = self.cells.iter_mut().filter(|(_, state)| state.packet_counts.total > 0);
+        cells.map(|(&cell, state)| (cell, std::mem::take(&mut state.packet_counts))).collect()
     }
 
     pub fn record_burst(&mut self, packet_count: usize, lost_count: usize, packets_per_second: Option<f64>) {
@@ -89,27 +131,58 @@ impl LinkState {
     }
 
     /// Returns the frame if its windows are short and the turns leave them free.
-    fn get_slotted_frame(&self) -> Option<Frame> {
+    fn get_restore_frame(&self) -> Option<Frame> {
         self.policy
             .frame
             .filter(|frame| self.policy.defers_replies && frame.window * SLOTTED_PERIOD_MULTIPLE < frame.period)
     }
 
     fn find_next_window(&self, frame: Frame, time: Instant) -> Instant {
-        self.origin + frame.find_window_start(pallas_wire::time::Instant(time - self.origin)).0 + frame.period
+        self.origin + frame.find_window_start(self.to_plan_time(time)).0 + frame.period
     }
 
     /// Extends a window by `airtime`, and returns when that slot starts. Returns `None` unless replies need slots.
-    pub fn allocate_slot(&mut self, now: Instant, airtime: Duration) -> Option<Instant> {
-        let frame = self.get_slotted_frame()?;
-        let start = self.slots_end.max(self.find_next_window(frame, now + SLOT_LEAD) + frame.window);
-        self.slots_end = (start + airtime).min(now + 2 * frame.period);
-        Some(start)
+    pub fn extend_window(&mut self, now: Instant, cell: CellId, airtime: Duration) -> Option<Instant> {
+        let (frame, earliest_time) = (self.get_restore_frame()?, self.to_plan_time(now + SLOT_LEAD));
+        Some(self.origin + self.get_cell(cell).calendar.extend_window(frame, earliest_time, airtime).0)
     }
 
-    /// Returns when the last slot ends, on the clock of the plan.
-    pub fn get_slots_end(&self) -> pallas_wire::time::Instant {
-        pallas_wire::time::Instant(self.slots_end - self.origin)
+    /// Returns the start of a slot for a device's long packets, from `earliest_time` on.
+    pub fn allocate_slot(&mut self, earliest_time: Instant, cell: CellId, demand: SlotDemand) -> Option<Instant> {
+        let frame = self.policy.frame?;
+        // The turns of a restore are granted before their window, and leave no time for a later slot.
+        let is_restoring = self.get_restore_frame().is_some();
+        let earliest_time =
+            if is_restoring { self.find_next_window(frame, earliest_time + SLOT_LEAD) } else { earliest_time };
+        let earliest_time = self.to_plan_time(earliest_time);
+        Some(self.origin + self.get_cell(cell).calendar.allocate_slot(frame, earliest_time, demand)?.0)
+    }
+
+    /// Returns the frame in which turns and the server's own packets need slots too.
+    pub fn get_service_frame(&self) -> Option<Frame> {
+        self.policy.frame.filter(|_| self.policy.defers_replies && self.get_restore_frame().is_none())
+    }
+
+    /// Returns the start of a slot for the server's long packets.
+    pub fn allocate_downlink(&mut self, now: Instant, cell: CellId, airtime: Duration) -> Instant {
+        let (Some(frame), plan_time) = (self.get_service_frame(), self.to_plan_time(now)) else { return now };
+        self.origin + self.get_cell(cell).calendar.allocate_downlink(frame, plan_time, airtime).0
+    }
+
+    /// Returns when the slots of a restore end behind the current window and the next, on the clock of the plan.
+    pub fn get_slot_ends(&self, now: Instant) -> [PlanTime; 2] {
+        let frame = self.policy.frame.filter(|_| self.get_service_frame().is_none());
+        let get_end = |index| {
+            let (frame, time) = (frame?, self.to_plan_time(now));
+            self.cells.values().map(|state| state.calendar.get_slots_end(frame, time + frame.period * index)).max()
+        };
+        [0, 1].map(|index| get_end(index).unwrap_or_default())
+    }
+
+    /// Returns when a short packet may leave the server from `time` on.
+    pub fn find_downlink_time(&mut self, time: Instant, cell: CellId) -> Instant {
+        let (Some(frame), plan_time) = (self.get_service_frame(), self.to_plan_time(time)) else { return time };
+        time.max(self.origin + self.get_cell(cell).calendar.find_downlink_time(frame, plan_time).0)
     }
 
     /// Returns the advice for a packet to a device with `clock`, and how long it delays the reply. The device's last turn
@@ -117,6 +190,7 @@ impl LinkState {
     pub fn create_advice(
         &mut self,
         now: Instant,
+        cell: CellId,
         clock: &PeerClock,
         turn_start: Option<Instant>,
         reply_slot: &mut Option<Instant>,
@@ -124,9 +198,9 @@ impl LinkState {
         let turn_start = turn_start.filter(|&start| now < start + TURN_ADVICE_LIFETIME);
         let future_start = turn_start.filter(|&start| start > now);
         *reply_slot = match *reply_slot {
-            _ if future_start.is_some() || self.get_slotted_frame().is_none() => None,
+            _ if future_start.is_some() || self.get_restore_frame().is_none() => None,
             Some(slot) if slot > now + SLOT_LEAD / 2 => Some(slot),
-            _ => self.allocate_slot(now, REPLY_SLOT_AIRTIME),
+            _ => self.extend_window(now, cell, REPLY_SLOT_AIRTIME),
         };
         let window_end = self.policy.frame.map(|frame| self.find_next_window(frame, now) + frame.window);
         let reply_time = future_start.or(*reply_slot).or(window_end.filter(|_| self.policy.defers_replies));
@@ -148,48 +222,16 @@ impl LinkState {
             let (max_delay_ms, conditions) = ((start - now).as_millis() as u16, self.get_burst_conditions());
             Some(TurnAdvice { start: clock.convert_time(start.max(now))?, max_delay_ms, conditions })
         });
-        let (spacing_ms, pace_ms) = (self.policy.spacing.as_millis() as u8, self.policy.pace.as_millis() as u16);
-        let advice = GateAdvice { is_crowded: self.policy.is_crowded, spacing_ms, pace_ms, turn, frame };
+        let (spacing_ms, pace_ms) =
+            (self.policy.spacing.as_millis() as u8, self.get_cell(cell).pace.as_millis() as u16);
+        let advice = GateAdvice {
+            is_crowded: self.policy.is_crowded,
+            spacing_ms,
+            pace_ms,
+            cost: clock.cost.get_cost(),
+            turn,
+            frame,
+        };
         (advice, reply_time.map_or(Duration::ZERO, |time| time - now))
-    }
-}
-
-/// Relates a peer's timestamps to the arrival of its least delayed packets.
-pub struct PeerClock {
-    origin: Instant,
-    /// What the offset of the first packet lacked of half a period, so that the others do not wrap.
-    shift_micros: Option<u64>,
-    /// The arrival time and the shifted offset of the recent packets, newest first.
-    samples: VecDeque<(Instant, Duration)>,
-}
-
-impl PeerClock {
-    pub fn new(origin: Instant) -> Self {
-        Self { origin, shift_micros: None, samples: VecDeque::new() }
-    }
-
-    /// Returns by how much the packet with `timestamp_ms` has taken longer than the quickest recent one.
-    pub fn record_arrival(&mut self, now: Instant, timestamp_ms: u16) -> Duration {
-        let elapsed = now - self.origin;
-        let offset =
-            (elapsed.as_micros() as u64 + CLOCK_PERIOD_MICROS - 1_000 * u64::from(timestamp_ms)) % CLOCK_PERIOD_MICROS;
-        let shift = *self.shift_micros.get_or_insert(CLOCK_PERIOD_MICROS * 3 / 2 - offset);
-        let offset = Duration::from_micros((offset + shift) % CLOCK_PERIOD_MICROS);
-        let min_offset = self.find_min_offset(LATENESS_SAMPLE_COUNT, now).unwrap_or(offset);
-        self.samples.truncate(CLOCK_SAMPLE_COUNT - 1);
-        self.samples.push_front((now, offset));
-        offset.saturating_sub(min_offset)
-    }
-
-    fn find_min_offset(&self, sample_count: usize, now: Instant) -> Option<Duration> {
-        self.samples.iter().take(sample_count).map(|&(time, offset)| offset + (now - time) / MAX_DRIFT_DIVISOR).min()
-    }
-
-    /// Returns when the peer must send a packet that is to arrive at `time`, which must not precede the connection.
-    fn convert_time(&self, time: Instant) -> Option<DeviceTime> {
-        let shifted_micros = (time - self.origin).as_micros() as u64 + self.shift_micros? + 2 * CLOCK_PERIOD_MICROS;
-        let clock_micros = shifted_micros
-            .checked_sub(self.find_min_offset(CLOCK_SAMPLE_COUNT, self.samples.front()?.0)?.as_micros() as u64)?;
-        Some(((clock_micros / 1_000) as u16).to_le_bytes())
     }
 }

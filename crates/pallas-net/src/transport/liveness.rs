@@ -19,6 +19,8 @@ const MAX_ADVANCE_CHECKS: usize = 18;
 /// Multiplies the keep-alive interval of a connection other than the certified one, so that a standby adds little traffic.
 pub const MAX_KEEP_ALIVE_FACTOR: usize = 3;
 const UNRESPONSIVE_CHECKS: usize = 4;
+/// Among hidden stations a packet may wait for seconds, and a needless handshake costs more than a late detection.
+const HIDDEN_UNRESPONSIVE_CHECKS: usize = 12;
 /// A lone acknowledgement needs no answer. This many unanswered packets imply retransmissions.
 const RETRANSMISSION_PACKETS: u64 = 3;
 
@@ -44,6 +46,7 @@ pub struct Liveness {
     unanswered_checks: usize,
     /// By how many checks the first keep-alive is early.
     advance_checks: usize,
+    pub has_hidden_stations: bool,
 }
 
 impl Liveness {
@@ -65,7 +68,8 @@ impl Liveness {
         let unanswered_packets = counts.sent - self.last_contact.sent;
         self.silent_checks += 1;
         self.unanswered_checks += usize::from(unanswered_packets > 1);
-        if self.unanswered_checks >= UNRESPONSIVE_CHECKS && unanswered_packets >= RETRANSMISSION_PACKETS {
+        let max_checks = if self.has_hidden_stations { HIDDEN_UNRESPONSIVE_CHECKS } else { UNRESPONSIVE_CHECKS };
+        if self.unanswered_checks >= max_checks && unanswered_packets >= RETRANSMISSION_PACKETS {
             Verdict::Unresponsive
         } else if self.silent_checks + self.advance_checks
             >= KEEP_ALIVE_CHECKS * interval_factor.clamp(1, MAX_KEEP_ALIVE_FACTOR)

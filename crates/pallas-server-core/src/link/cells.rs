@@ -4,20 +4,10 @@
 
 use std::collections::BTreeMap;
 
-use pallas_wire::access_point::{AccessPoint, Bssid};
+use pallas_wire::access_point::AccessPoint;
+pub use pallas_wire::access_point::CellId;
 use pallas_wire::stripe::HolderId;
 use rustc_hash::FxHashMap;
-
-/// Devices of different cells never contend for the same airtime.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub enum CellId {
-    /// All devices of a site on which most report nothing. They may be in any number of cells.
-    #[default]
-    Unknown,
-    Frequency(u16),
-    /// An access point for which no device has reported a frequency. iOS reports none.
-    Bssid(Bssid),
-}
 
 #[derive(Default)]
 pub struct CellMap {

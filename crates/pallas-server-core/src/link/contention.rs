@@ -3,8 +3,10 @@
 //! Such a cell collapses before it shows a queue. Its radios give up single packets, which a cell whose stations hear
 //! each other does only through noise, and noise hits bursts too. journal/link-gate.md has the measurements.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
+use pallas_wire::access_point::CellId;
 use pallas_wire::airtime::{LinkLoad, PacketCounts};
 use pallas_wire::time::Instant;
 
@@ -15,15 +17,25 @@ const LOSS_TOLERANCE: f64 = 0.06;
 const MIN_USUAL_LOSS: f64 = 0.02;
 /// A paced cell yields little further evidence, and an overload can look like hidden stations. So a verdict ends by
 /// trial, and lasts this many times longer whenever a trial fails.
-const MIN_VERDICT_LIFETIME: Duration = Duration::from_secs(60);
+const MIN_VERDICT_LIFETIME: Duration = Duration::from_secs(15);
 const MAX_VERDICT_LIFETIME: Duration = Duration::from_hours(2);
-const LIFETIME_GROWTH_FACTOR: u32 = 5;
+const LIFETIME_GROWTH_FACTOR: u32 = 8;
+/// A trial keeps the pace, but has no frames.
+const TRIAL_DURATION: Duration = Duration::from_secs(30);
+/// A verdict that ends within this time is renewed without a trial if a site with slow devices has this excess loss.
+const RENEWAL_LEAD: Duration = Duration::from_secs(1);
+const MIN_CONTENDED_LOSS: f64 = 0.025;
+const LOSS_AVERAGING_COUNT: f64 = 50.0;
+/// A new server takes over the verdict of the last one from this many devices.
+const MIN_HINT_COUNT: u64 = 3;
+/// The state of a cell without packets is discarded after this time.
+const CELL_LIFETIME: Duration = Duration::from_secs(60);
 
 /// The pace is adapted after this time and this many packets.
 const ADAPTATION_INTERVAL: Duration = Duration::from_millis(100);
 const MIN_ADAPTATION_PACKET_COUNT: u64 = 10;
-/// A lower share is out of reach, because packets also wait for the long frames of the access point.
-const TARGET_LATE_SHARE: f64 = 0.3;
+/// With a higher share, the repetitions of a window often extend into the slots.
+const TARGET_LATE_SHARE: f64 = 0.18;
 const GAIN: f64 = 0.8;
 /// Devices learn the pace from replies, so the delay of the loop grows with it, and the gain falls from this pace on.
 const FULL_GAIN_PACE: Duration = Duration::from_millis(300);
@@ -33,55 +45,160 @@ const RESTORING_PACE: Duration = Duration::from_millis(400);
 /// At this pace, the requests of all devices fit into any cell.
 const MAX_PACE_PER_DEVICE: Duration = Duration::from_millis(4);
 
+#[derive(Clone, Copy)]
+pub(super) struct SiteShape {
+    pub cell_device_count: usize,
+    pub is_restoring: bool,
+}
+
+#[derive(Default)]
+struct CellContention {
+    pace: Duration,
+    /// The cumulative sum of the excess losses.
+    excess_loss_count: f64,
+    /// The start of the current adaptation, and the packets since.
+    adaptation: (Instant, PacketCounts),
+    smoothed_excess_loss: f64,
+}
+
+impl CellContention {
+    /// The first requests after a restore all come at once, so the pace does not fall while the server restores.
+    fn adapt_pace(&mut self, now: Instant, counts: PacketCounts, burst_loss: f64, site: SiteShape) {
+        self.adaptation.1 += counts;
+        let (start_time, counts) = self.adaptation;
+        if now - start_time >= ADAPTATION_INTERVAL && counts.total >= MIN_ADAPTATION_PACKET_COUNT {
+            self.adaptation = (now, PacketCounts::default());
+            let late_share = (counts.late + counts.lost) as f64 / counts.total as f64 - burst_loss;
+            let excess_loss = counts.lost as f64 / counts.total as f64 - burst_loss;
+            self.smoothed_excess_loss += (excess_loss - self.smoothed_excess_loss) / LOSS_AVERAGING_COUNT;
+            let gain = GAIN / self.pace.div_duration_f64(FULL_GAIN_PACE).max(1.0).sqrt();
+            let pace = self.pace.mul_f64((gain * (late_share - TARGET_LATE_SHARE)).exp());
+            let max_pace = FULL_GAIN_PACE.max(MAX_PACE_PER_DEVICE * site.cell_device_count as u32);
+            self.pace = if site.is_restoring { RESTORING_PACE } else { pace }.clamp(MIN_PACE, max_pace);
+            tracing::trace!(late_share, pace = ?self.pace, "adapted the pace of requests");
+        }
+    }
+}
+
+/// All cells share one phase of the frames, so the verdict is that of the whole site.
 #[derive(Default)]
 pub(super) struct Contention {
-    hidden_until: Instant,
+    /// When the verdict ends, and its trial starts.
+    hidden_until: Option<Instant>,
     verdict_lifetime: Duration,
-    pace: Duration,
-    /// The cumulative sum of the excess losses, up to `last_counts`.
-    excess_loss_count: f64,
-    last_counts: PacketCounts,
-    /// The start of the current adaptation, and the counts at that time.
-    adaptation_start: (Instant, PacketCounts),
+    cells: BTreeMap<CellId, CellContention>,
 }
 
 impl Contention {
     pub fn has_hidden_stations(&self, now: Instant) -> bool {
-        now < self.hidden_until
+        self.hidden_until.is_some_and(|time| now < time)
+    }
+
+    /// Returns whether the last verdict has followed no failed trial.
+    pub fn is_first_verdict(&self) -> bool {
+        self.verdict_lifetime == MIN_VERDICT_LIFETIME
+    }
+
+    pub fn is_pacing(&self, now: Instant) -> bool {
+        self.hidden_until.is_some_and(|time| now < time + TRIAL_DURATION)
     }
 
     /// Returns the mean time between two requests of a device.
-    pub fn get_pace(&self, now: Instant) -> Duration {
-        if self.has_hidden_stations(now) { self.pace } else { Duration::ZERO }
+    pub fn get_pace(&self, now: Instant, cell: CellId) -> Duration {
+        self.cells.get(&cell).filter(|_| self.is_pacing(now)).map_or(Duration::ZERO, |cell| cell.pace)
     }
 
-    /// The first requests after a restore all come at once, so the pace does not fall while `is_restoring`.
-    pub fn record_load(&mut self, now: Instant, load: LinkLoad, device_count: usize, is_restoring: bool) {
-        let max_pace = MIN_PACE.max(MAX_PACE_PER_DEVICE * device_count as u32);
-        let counts = load.packet_counts - std::mem::replace(&mut self.last_counts, load.packet_counts);
-        let tolerated_count = counts.total as f64 * (load.burst_loss.max(MIN_USUAL_LOSS) + LOSS_TOLERANCE);
-        self.excess_loss_count = (self.excess_loss_count + counts.lost as f64 - tolerated_count).max(0.0);
-        if self.excess_loss_count >= DETECTION_LOSS_COUNT {
-            if !self.has_hidden_stations(now) {
-                tracing::info!("some devices cannot hear each other, so their packets are paced");
-                self.pace = INITIAL_PACE.min(max_pace);
-                let has_trial_failed = now < self.hidden_until + self.verdict_lifetime;
-                let lifetime =
-                    if has_trial_failed { self.verdict_lifetime * LIFETIME_GROWTH_FACTOR } else { Duration::ZERO };
-                self.verdict_lifetime = lifetime.clamp(MIN_VERDICT_LIFETIME, MAX_VERDICT_LIFETIME);
+    pub fn record_load(
+        &mut self,
+        now: Instant,
+        load: &LinkLoad,
+        site: SiteShape,
+        has_slow_devices: impl FnOnce() -> bool,
+    ) {
+        let is_hidden = self.has_hidden_stations(now);
+        let mut has_evidence = self.hidden_until.is_none() && load.hidden_hint_count >= MIN_HINT_COUNT;
+        self.cells.retain(|_, cell| now - cell.adaptation.0 < CELL_LIFETIME);
+        for &(cell, counts) in &load.packet_counts {
+            let cell = self.cells.entry(cell).or_insert_with(|| CellContention {
+                pace: INITIAL_PACE,
+                adaptation: (now, PacketCounts::default()),
+                ..CellContention::default()
+            });
+            let tolerated_count = counts.total as f64 * (load.burst_loss.max(MIN_USUAL_LOSS) + LOSS_TOLERANCE);
+            cell.excess_loss_count = (cell.excess_loss_count + counts.lost as f64 - tolerated_count).max(0.0);
+            cell.adapt_pace(now, counts, load.burst_loss, site);
+            if cell.excess_loss_count >= DETECTION_LOSS_COUNT {
+                (has_evidence, cell.excess_loss_count) = (true, 0.0);
+                cell.pace = if is_hidden { cell.pace } else { cell.pace.max(INITIAL_PACE) };
             }
-            (self.hidden_until, self.excess_loss_count) = (now + self.verdict_lifetime, 0.0);
-        } else if is_restoring && self.has_hidden_stations(now) {
-            self.hidden_until = now + self.verdict_lifetime;
         }
-        let (start_time, counts) = (self.adaptation_start.0, load.packet_counts - self.adaptation_start.1);
-        if now - start_time >= ADAPTATION_INTERVAL && counts.total >= MIN_ADAPTATION_PACKET_COUNT {
-            self.adaptation_start = (now, load.packet_counts);
-            let late_share = (counts.late + counts.lost) as f64 / counts.total as f64 - load.burst_loss;
-            let gain = GAIN / self.pace.div_duration_f64(FULL_GAIN_PACE).max(1.0).sqrt();
-            let pace = self.pace.mul_f64((gain * (late_share - TARGET_LATE_SHARE)).exp());
-            self.pace = if is_restoring { RESTORING_PACE } else { pace }.clamp(MIN_PACE, max_pace);
-            tracing::trace!(late_share, pace = ?self.pace, "adapted the pace of requests");
+        if has_evidence && !is_hidden {
+            tracing::info!("some devices cannot hear each other, so their packets are paced");
+            let has_trial_failed =
+                self.hidden_until.is_some_and(|time| now < time + TRIAL_DURATION + self.verdict_lifetime);
+            let lifetime =
+                if has_trial_failed { self.verdict_lifetime * LIFETIME_GROWTH_FACTOR } else { Duration::ZERO };
+            self.verdict_lifetime = lifetime.clamp(MIN_VERDICT_LIFETIME, MAX_VERDICT_LIFETIME);
         }
+        // The long packets of slow devices would make a contended cell collapse within any trial.
+        let is_ending = is_hidden && !self.has_hidden_stations(now + RENEWAL_LEAD);
+        let is_contended = || self.cells.values().any(|cell| cell.smoothed_excess_loss > MIN_CONTENDED_LOSS);
+        if has_evidence || (is_hidden && site.is_restoring) || (is_ending && is_contended() && has_slow_devices()) {
+            self.hidden_until = Some(now + self.verdict_lifetime);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::ops::Range;
+
+    use super::*;
+
+    const CELLS: [CellId; 2] = [CellId::Frequency(2412), CellId::Frequency(2437)];
+    const SITE: SiteShape = SiteShape { cell_device_count: 400, is_restoring: false };
+    const CLEAN: PacketCounts = PacketCounts { total: 100, lost: 2, late: 0 };
+    const COLLAPSING: PacketCounts = PacketCounts { total: 100, lost: 30, late: 40 };
+
+    /// Reports `counts` for the two cells every 100 ms during `seconds`, and returns the end of that time.
+    fn record_seconds(
+        contention: &mut Contention,
+        seconds: Range<u64>,
+        counts: [PacketCounts; 2],
+        has_slow_devices: bool,
+    ) -> Instant {
+        let load = LinkLoad { packet_counts: Vec::from_iter(CELLS.into_iter().zip(counts)), ..LinkLoad::default() };
+        for tick in seconds.start * 10..seconds.end * 10 {
+            contention.record_load(Instant(Duration::from_millis(100 * tick)), &load, SITE, || has_slow_devices);
+        }
+        Instant(Duration::from_secs(seconds.end))
+    }
+
+    #[test]
+    fn only_the_contended_cell_gets_a_long_pace() {
+        let mut contention = Contention::default();
+        let now = record_seconds(&mut contention, 0..5, [COLLAPSING, CLEAN], false);
+        assert_eq!(CELLS.map(|cell| contention.get_pace(now, cell)), [Duration::from_millis(1_600), MIN_PACE]);
+    }
+
+    #[test]
+    fn a_verdict_ends_in_a_paced_trial_and_lasts_longer_if_that_fails() {
+        let mut contention = Contention::default();
+        record_seconds(&mut contention, 0..1, [COLLAPSING, CLEAN], false);
+        let now = record_seconds(&mut contention, 1..20, [CLEAN; 2], false);
+        assert_eq!((contention.has_hidden_stations(now), contention.is_pacing(now)), (false, true));
+
+        let now = record_seconds(&mut contention, 20..21, [COLLAPSING, CLEAN], false);
+        assert!(contention.has_hidden_stations(now + 4 * MIN_VERDICT_LIFETIME));
+        let now = record_seconds(&mut contention, 21..200, [CLEAN; 2], false);
+        assert!(!contention.is_pacing(now));
+    }
+
+    #[test]
+    fn a_contended_site_with_slow_devices_has_no_trial() {
+        let mut contention = Contention::default();
+        record_seconds(&mut contention, 0..1, [COLLAPSING, CLEAN], true);
+        let now = record_seconds(&mut contention, 1..200, [PacketCounts { lost: 5, ..CLEAN }, CLEAN], true);
+        assert!(contention.has_hidden_stations(now));
     }
 }

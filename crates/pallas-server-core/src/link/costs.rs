@@ -153,6 +153,10 @@ impl LinkCosts {
         false
     }
 
+    pub(super) fn forget_fast_costs(&mut self) {
+        self.estimates.retain(|_, estimate| estimate.cost.get_ratio(self.base_cost) > SLOW_COST_RATIO);
+    }
+
     /// Takes the cost that an earlier server measured, unless this one has its own estimate.
     pub fn record_hint(&mut self, now: Instant, holder: HolderId, cost: ByteCost) {
         self.estimates.entry(holder).or_insert(Estimate::new(now, cost, Evidence::ShortSample));

@@ -17,11 +17,12 @@ mod tests;
 use std::time::Duration;
 
 use pallas_wire::airtime::{ByteCost, CostSample, GatePolicy, LinkLoad, LinkPlan, SampleKind};
+use pallas_wire::ids::ConnectionId;
 use pallas_wire::stripe::HolderId;
 use pallas_wire::time::Instant;
 
 use self::cells::CellId;
-use self::contention::Contention;
+use self::contention::{Contention, SiteShape};
 use self::costs::{LinkCosts, OUTLIER_RATIO};
 use self::queue::TransferQueue;
 pub use self::queue::{Class, Flow, Transfer};
@@ -31,10 +32,14 @@ use self::scheduler::{AirtimeScheduler, TurnRequest};
 /// From this many devices on, each one is cautious with its retries.
 const MIN_CROWDED_DEVICES: usize = 64;
 /// A radio gives up a single packet within about this time. An earlier one would form an aggregate with it.
-const HIDDEN_PACKET_SPACING: Duration = Duration::from_millis(12);
+const RESTORING_PACKET_SPACING: Duration = Duration::from_millis(12);
+/// It takes longer in a busy window.
+const SERVING_PACKET_SPACING: Duration = Duration::from_millis(24);
 
 /// From this wait of packets for the link on, the classes below backlogs yield to requests.
 const MAX_SPARE_QUEUE_DELAY: Duration = Duration::from_millis(30);
+/// The same for the pace of hidden stations.
+const MAX_SPARE_PACE: Duration = Duration::from_millis(100);
 /// The channel access of a message, and that of its acknowledgement.
 pub(crate) const MESSAGE_ACCESS_AIRTIME: Duration = Duration::from_micros(400);
 
@@ -54,6 +59,7 @@ pub struct Link {
     pub scheduler: AirtimeScheduler,
     queue: TransferQueue,
     contention: Contention,
+    cell_changes: Vec<(ConnectionId, CellId)>,
 }
 
 impl Link {
@@ -119,27 +125,51 @@ impl Link {
     }
 
     pub fn record_load(&mut self, now: Instant, load: LinkLoad) {
-        self.scheduler.waiting_handshake_count = load.waiting_handshake_count;
-        self.scheduler.record_slots_end(load.slots_end);
-        self.scheduler.record_queue_delay(now, load.queue_delay);
-        self.scheduler.shares.record_congestion(now, load.queue_delay > MAX_SPARE_QUEUE_DELAY);
-        self.contention.record_load(now, load, self.scheduler.count_devices(), self.scheduler.is_restoring);
-        self.scheduler.set_hidden_stations(self.contention.has_hidden_stations(now));
+        let scheduler = &mut self.scheduler;
+        (scheduler.waiting_handshake_count, scheduler.slot_ends) = (load.waiting_handshake_count, load.slot_ends);
+        scheduler.record_queue_delay(now, load.queue_delay);
+        let had_hidden_stations = self.contention.has_hidden_stations(now);
+        let site = SiteShape {
+            cell_device_count: scheduler.count_devices() / scheduler.get_cells().count_cells(),
+            is_restoring: scheduler.is_restoring,
+        };
+        self.contention.record_load(now, &load, site, || self.costs.has_slow_devices());
+        scheduler.set_hidden_stations(self.contention.has_hidden_stations(now));
+        let is_paced =
+            scheduler.get_cells().iter_cells().any(|cell| self.contention.get_pace(now, cell) > MAX_SPARE_PACE);
+        scheduler.shares.record_congestion(now, load.queue_delay > MAX_SPARE_QUEUE_DELAY || is_paced);
+        scheduler.shares.has_frames = scheduler.get_service_frame().is_some();
+        // Hidden stations may have appeared because phones have moved away from the access point.
+        if scheduler.shares.has_frames && !had_hidden_stations && self.contention.is_first_verdict() {
+            self.costs.forget_fast_costs();
+            scheduler.forget_rates();
+        }
+    }
+
+    /// Tells the transport the cell of `holder`, unless that is its `known_cell`.
+    pub fn update_cell(&mut self, holder: HolderId, connection: ConnectionId, known_cell: CellId) {
+        let cell = self.get_cell(holder);
+        self.cell_changes.extend((cell != known_cell).then_some((connection, cell)));
     }
 
     /// Returns what the gates of the devices must do from `now` on.
     pub fn take_plan(&mut self, now: Instant, is_restoring: bool) -> LinkPlan {
-        self.scheduler.is_restoring = is_restoring;
-        let (frame, defers_replies) = (self.scheduler.get_frame(), self.scheduler.defers_replies(now));
-        let spacing = if self.contention.has_hidden_stations(now) { HIDDEN_PACKET_SPACING } else { Duration::ZERO };
+        let scheduler = &mut self.scheduler;
+        scheduler.is_restoring = is_restoring;
+        let spacing = if is_restoring { RESTORING_PACKET_SPACING } else { SERVING_PACKET_SPACING };
         let policy = GatePolicy {
-            is_crowded: self.scheduler.count_devices() >= MIN_CROWDED_DEVICES,
-            spacing,
-            pace: self.contention.get_pace(now),
-            frame,
-            defers_replies,
+            is_crowded: scheduler.count_devices() >= MIN_CROWDED_DEVICES,
+            spacing: if self.contention.is_pacing(now) { spacing } else { Duration::ZERO },
+            frame: scheduler.get_frame(),
+            defers_replies: scheduler.defers_replies(now),
         };
-        LinkPlan { is_congested: false, policy, turn_starts: std::mem::take(&mut self.scheduler.turn_starts) }
+        LinkPlan {
+            is_congested: false,
+            policy,
+            paces: scheduler.get_cells().iter_cells().map(|cell| (cell, self.contention.get_pace(now, cell))).collect(),
+            cell_changes: std::mem::take(&mut self.cell_changes),
+            timed_turns: std::mem::take(&mut scheduler.timed_turns),
+        }
     }
 
     pub fn record_cost(&mut self, now: Instant, holder: HolderId, sample: CostSample) {

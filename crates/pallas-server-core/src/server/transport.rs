@@ -30,6 +30,7 @@ impl Server {
         let (holder, has_gate) = (self.context.presence.get_holder_id(member), session.peer.release >= Release::V0_5);
         self.context.link.scheduler.record_round_trip(holder, measured.min_round_trip);
         self.context.link.scheduler.set_gated_connection(holder, has_gate.then_some(connection));
+        self.context.link.update_cell(holder, connection, measured.cell);
         self.standby.prefetcher.record_round_trip(holder, measured.min_round_trip);
         if let Some(round_trip) = measured.recent_round_trip {
             self.context.presence.ensemble_ranking.record_round_trip(now, member, round_trip);

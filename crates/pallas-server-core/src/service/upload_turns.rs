@@ -222,6 +222,7 @@ impl UploadTurns {
             let running = self.running.values().filter(|turn| turn.id.cell == *cell);
             let is_idle = running.clone().next().is_none() && queue_delay < IDLE_QUEUE_DELAY;
             let due_time = self.next_turn_times.get(cell).copied().unwrap_or_default() + congestion_delay;
+            let due_time = context.link.scheduler.shares.find_start_time(now, Class::Backlog, due_time);
             if due_time > now && !is_idle {
                 self.next_deadline =
                     self.next_deadline.into_iter().chain([due_time]).min().filter(|_| !self.waiting.is_empty());

@@ -122,7 +122,11 @@ impl Replicator {
 
     /// Returns the size of a bundle's next chunk. It leaves a part of the limit on unsaved bytes to new writes.
     pub fn compute_bundle_chunk_size(&self, context: &Context) -> usize {
-        let coded_bytes = context.link.costs.base_cost().get_byte_count(BUNDLE_WINDOW_AIRTIME) as usize;
+        let get_cost = |&member| context.link.costs.get_rounded_cost(context.presence.get_holder_id(member));
+        let mut costs = Vec::from_iter(self.extent.ensemble.members.iter().map(get_cost));
+        // New writes wait behind the chunk, until the slowest member of the quorum has it.
+        let quorum_cost = *costs.select_nth_unstable(self.get_write_quorum() - 1).1;
+        let coded_bytes = quorum_cost.get_byte_count(BUNDLE_WINDOW_AIRTIME) as usize;
         let window_bytes = self.get_data_size(coded_bytes).min(self.compute_bundle_limit(context) * 3 / 4);
         window_bytes.saturating_sub(self.sum_unsaved_bytes()).min(window_bytes / 2).max(MIN_BUNDLE_CHUNK_BYTES)
     }
@@ -171,6 +175,8 @@ impl Replicator {
 
     /// Starts a round, which carries the batches that were pushed since the last one.
     pub fn start_round(&mut self, context: &mut Context, roster: &Roster) {
+        self.rounds.frame = context.link.scheduler.get_service_frame();
+        self.rounds.requests_per_second = context.link.scheduler.shares.get_cell_request_rate(context.now);
         self.rounds.start_round(context.now);
         (0..self.progress.len()).for_each(|index| self.send_append(context, roster, index));
     }

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use pallas_wire::airtime::Frame;
 use pallas_wire::time::Instant;
 
 use crate::queue_delay::QueueDelay;
@@ -14,6 +15,11 @@ const MIN_INTERVAL: Duration = Duration::from_millis(1);
 const MAX_INTERVAL: Duration = Duration::from_millis(25);
 /// Rounds without pause are this far apart on average, once they have used up [`BURST_CREDIT`].
 const SUSTAINED_INTERVAL: Duration = Duration::from_millis(40);
+/// Each request a second beyond the first number adds the second time, up to the third. Rounds then stay a sixth of the
+/// channel accesses.
+const MIN_BUSY_REQUESTS_PER_SECOND: f64 = 200.0;
+const BUSY_EXTENSION_STEP: Duration = Duration::from_micros(160);
+const MAX_BUSY_EXTENSION: Duration = Duration::from_millis(50);
 const BURST_CREDIT: Duration = Duration::from_secs(1);
 /// On a busy cell, they are further apart by a multiple of the time that they wait beyond the usual.
 const BASELINE_QUEUE_DELAY: Duration = Duration::from_millis(12);
@@ -28,6 +34,9 @@ const MAX_USUAL_ROUND_TRIP: Duration = Duration::from_millis(150);
 
 const MEASUREMENT_LIFETIME: Duration = Duration::from_millis(500);
 
+/// In a frame, a round starts this long after each window, so that it carries the requests that were repeated.
+const WINDOW_DELAY: Duration = Duration::from_millis(3);
+
 const MAX_UNCONFIRMED_ROUNDS: usize = 64;
 
 #[derive(Debug, Default)]
@@ -40,6 +49,10 @@ pub struct Rounds {
     unconfirmed: VecDeque<Instant>,
     smoothed_round_trip: Duration,
     pub queue_delay: QueueDelay,
+    /// The frame of hidden stations at the last start. The members answer in its next window.
+    pub frame: Option<Frame>,
+    /// The requests of each cell at the last start.
+    pub requests_per_second: f64,
 }
 
 impl Rounds {
@@ -61,6 +74,11 @@ impl Rounds {
         let congestion_delay =
             congestion_delay.max(unconfirmed_span.saturating_sub(MAX_USUAL_ROUND_TRIP).min(MAX_USUAL_ROUND_TRIP));
         let paced_time = self.budget_time.max(self.last_start_time + interval.max(MIN_INTERVAL) + congestion_delay);
+        let paced_time = self.frame.map_or(paced_time, |frame| {
+            let offset = frame.window + WINDOW_DELAY;
+            let start_time = frame.find_window_start(self.last_start_time) + offset;
+            if start_time > self.last_start_time { start_time } else { start_time + frame.period }
+        });
         let start_time = if is_batch_full { self.last_start_time + MIN_INTERVAL } else { paced_time };
         (self.unconfirmed.len() < MAX_UNCONFIRMED_ROUNDS).then_some(start_time)
     }
@@ -80,7 +98,8 @@ impl Rounds {
     pub fn estimate_queue_delay(&self, now: Instant) -> Duration {
         let (measured_at, queue_delay) = self.queue_delay.get_measurement();
         let measured = if now - measured_at < MEASUREMENT_LIFETIME { queue_delay } else { Duration::ZERO };
-        measured.max(self.get_stall_duration(now).saturating_sub(MAX_USUAL_ROUND_TRIP))
+        let delay = measured.max(self.get_stall_duration(now).saturating_sub(MAX_USUAL_ROUND_TRIP));
+        delay.saturating_sub(self.frame.map_or(Duration::ZERO, |frame| frame.period))
     }
 
     pub fn start_round(&mut self, now: Instant) {
@@ -88,6 +107,8 @@ impl Rounds {
         self.last_start_time = now;
         let extension = (self.queue_delay.smoothed_delay.saturating_sub(BASELINE_QUEUE_DELAY) * EXTENSION_MULTIPLE)
             .min(MAX_EXTENSION);
+        let excess_rate = (self.requests_per_second - MIN_BUSY_REQUESTS_PER_SECOND).max(0.0);
+        let extension = extension.max(BUSY_EXTENSION_STEP.mul_f64(excess_rate).min(MAX_BUSY_EXTENSION));
         let earliest = Instant(now.0.saturating_sub(BURST_CREDIT));
         self.budget_time = self.budget_time.clamp(earliest, now) + self.scale_interval(SUSTAINED_INTERVAL + extension);
         self.unconfirmed.push_back(now);

@@ -62,7 +62,7 @@ impl EventLoop {
                 self.server.set_link_saturated(self.endpoint.is_saturated() || self.endpoint.is_backlogged(connection));
             }
             if let Some(event) = event {
-                self.server.record_link_load(self.get_time(), self.endpoint.get_link_load());
+                self.server.record_link_load(self.get_time(), self.endpoint.take_link_load());
                 run_timed_step("state machine", || self.server.handle(self.get_time(), event));
             }
         }

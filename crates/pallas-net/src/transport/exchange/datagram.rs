@@ -13,8 +13,8 @@ use tokio::time::Instant;
 
 use super::reliability::Packet;
 use crate::transport::burst::BurstPacket;
-use crate::transport::gate::GateAdvice;
-use crate::transport::router::{BURST_MARKER, EXCHANGE_MARKER, RouteId, RoutedDatagram};
+use crate::transport::gate::{Departure, GateAdvice, GatePacket};
+use crate::transport::router::{BURST_MARKER, EXCHANGE_MARKER, GATE_MARKER, RouteId, RoutedDatagram};
 use crate::transport::shared_socket::SharedSocket;
 
 const EXPORTER_LABEL: &[u8] = b"EXPORTER-pallas-exchange";
@@ -25,9 +25,24 @@ const TAG_BYTES: usize = 16;
 pub const OVERHEAD_BYTES: usize = 1 + size_of::<RouteId>() + size_of::<PacketNumber>() + TAG_BYTES;
 
 pub enum Incoming {
-    /// With the number of datagrams that were lost before it, unless they may have belonged to a burst.
-    Exchange(Packet, Option<GateAdvice>, u32),
+    Exchange(Packet, Option<Trailer>),
     Burst(BurstPacket),
+    Gate(GatePacket),
+}
+
+/// What follows a packet of the channel, from release 0.5.
+#[derive(Clone, Copy)]
+pub enum Trailer {
+    Advice(GateAdvice),
+    Departure(Departure),
+}
+
+pub struct ReceivedDatagram {
+    pub incoming: Incoming,
+    pub arrival_time: Instant,
+    pub byte_count: usize,
+    /// The number of datagrams that were lost before it, unless they may have belonged to a burst.
+    pub lost_count: u32,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -58,9 +73,9 @@ fn create_nonce(number_bytes: [u8; size_of::<PacketNumber>()]) -> Nonce {
     Nonce::assume_unique_for_key(nonce)
 }
 
-/// Authenticates the marker of a burst. That of an exchange is implied, as in release 0.4.
-fn create_associated_data(marker: u8) -> Aad<&'static [u8]> {
-    Aad::from(if marker == BURST_MARKER { &[BURST_MARKER][..] } else { &[] })
+/// Authenticates the marker. That of an exchange is implied, as in release 0.4.
+fn create_associated_data(marker: &u8) -> Aad<&[u8]> {
+    Aad::from(if *marker == EXCHANGE_MARKER { &[] } else { std::slice::from_ref(marker) })
 }
 
 pub struct DatagramLink {
@@ -96,8 +111,12 @@ impl DatagramLink {
         })
     }
 
-    pub fn send_packet(&mut self, packet: &Packet, advice: Option<GateAdvice>) -> Result<(), SendError> {
-        let body = advice.map_or_else(|| postcard::to_stdvec(packet), |advice| postcard::to_stdvec(&(packet, advice)));
+    pub fn send_packet(&mut self, packet: &Packet, trailer: Option<Trailer>) -> Result<(), SendError> {
+        let body = match trailer {
+            None => postcard::to_stdvec(packet),
+            Some(Trailer::Advice(advice)) => postcard::to_stdvec(&(packet, advice)),
+            Some(Trailer::Departure(departure)) => postcard::to_stdvec(&(packet, departure)),
+        };
         self.send_body(EXCHANGE_MARKER, body.expect("postcard supports every packet"))
     }
 
@@ -105,12 +124,16 @@ impl DatagramLink {
         self.send_body(BURST_MARKER, postcard::to_stdvec(packet).expect("postcard supports every packet"))
     }
 
+    pub fn send_gate_packet(&mut self, packet: GatePacket) -> Result<(), SendError> {
+        self.send_body(GATE_MARKER, postcard::to_stdvec(&packet).expect("postcard supports every packet"))
+    }
+
     fn send_body(&mut self, marker: u8, mut body: Vec<u8>) -> Result<(), SendError> {
         self.last_number = self.last_number.checked_add(1).ok_or(SendError::NumbersExhausted)?;
         let number_bytes = self.last_number.to_le_bytes();
         (self.outgoing.key.seal_in_place_append_tag(
             create_nonce(number_bytes),
-            create_associated_data(marker),
+            create_associated_data(&marker),
             &mut body,
         ))
         .expect("a packet is shorter than the cipher's limit");
@@ -125,8 +148,8 @@ impl DatagramLink {
         !result.is_err_and(|error| error.kind() == std::io::ErrorKind::WouldBlock)
     }
 
-    /// Returns the next authentic packet with its arrival time.
-    pub async fn receive_packet(&mut self) -> (Instant, Incoming) {
+    /// Returns the next authentic packet.
+    pub async fn receive_packet(&mut self) -> ReceivedDatagram {
         loop {
             let datagram = self.datagrams.recv().await.expect("the router holds the sender while this link exists");
             if let Some(packet) = self.open_datagram(datagram) {
@@ -135,30 +158,34 @@ impl DatagramLink {
         }
     }
 
-    pub fn try_receive_packet(&mut self) -> Option<(Instant, Incoming)> {
+    pub fn try_receive_packet(&mut self) -> Option<ReceivedDatagram> {
         let datagram = self.datagrams.try_recv().ok()?;
         self.open_datagram(datagram)
     }
 
     /// A datagram that is replayed or overtaken counts as lost.
-    fn open_datagram(&mut self, mut datagram: RoutedDatagram) -> Option<(Instant, Incoming)> {
+    fn open_datagram(&mut self, mut datagram: RoutedDatagram) -> Option<ReceivedDatagram> {
         let (&mut number_bytes, body) = datagram.body.split_first_chunk_mut()?;
         let number =
             Some(PacketNumber::from_le_bytes(number_bytes)).filter(|&number| number > self.last_received_number)?;
-        let associated_data = create_associated_data(datagram.marker);
+        let associated_data = create_associated_data(&datagram.marker);
         let plaintext = self.incoming.key.open_in_place(create_nonce(number_bytes), associated_data, body).ok()?;
-        let incoming = if datagram.marker == BURST_MARKER {
-            Incoming::Burst(postcard::from_bytes(plaintext).ok()?)
-        } else {
-            let (packet, trailer) = postcard::take_from_bytes(plaintext).ok()?;
-            Incoming::Exchange(
-                packet,
-                postcard::from_bytes(trailer).ok(),
-                if self.was_burst { 0 } else { number - self.last_received_number - 1 },
-            )
+        let incoming = match datagram.marker {
+            BURST_MARKER => Incoming::Burst(postcard::from_bytes(plaintext).ok()?),
+            GATE_MARKER => Incoming::Gate(postcard::from_bytes(plaintext).ok()?),
+            _ => {
+                let (packet, trailer) = postcard::take_from_bytes(plaintext).ok()?;
+                let trailer = match self.connection.side() {
+                    Side::Server => postcard::from_bytes(trailer).map(Trailer::Departure),
+                    Side::Client => postcard::from_bytes(trailer).map(Trailer::Advice),
+                };
+                Incoming::Exchange(packet, trailer.ok())
+            }
         };
+        let lost_count = if self.was_burst { 0 } else { number - self.last_received_number - 1 };
         (self.last_received_number, self.was_burst) = (number, datagram.marker == BURST_MARKER);
-        Some((datagram.arrival_time, incoming))
+        let byte_count = plaintext.len() + OVERHEAD_BYTES;
+        Some(ReceivedDatagram { incoming, arrival_time: datagram.arrival_time, byte_count, lost_count })
     }
 }
 

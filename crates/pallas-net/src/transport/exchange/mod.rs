@@ -8,32 +8,39 @@ mod history;
 mod queue;
 mod reliability;
 mod retry_timer;
+mod slots;
 #[cfg(test)]
 mod tests;
 mod transmission;
 
+use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
-use pallas_wire::airtime::{BurstProgress, CostSample};
+use pallas_wire::airtime::{BurstProgress, CostSample, SampleKind};
 use parking_lot::Mutex;
 use quinn::Connection;
 use tokio::time::Instant;
 
-use self::datagram::{DatagramLink, Incoming};
+use self::datagram::{DatagramLink, Incoming, ReceivedDatagram, Trailer};
 use self::history::History;
 pub use self::queue::ExchangeQueue;
 use self::queue::{MessageGroup, split_group};
 use self::reliability::{Channel, Packet, WindowViolation};
 use self::retry_timer::RetryTimer;
 use super::burst::{BurstFailure, BurstReceiver, BurstSender};
-use super::link_state::PeerClock;
+use super::gate::{Departure, GateAdvice, GatePacket, is_slow};
+use super::peer_clock::PeerClock;
 use super::shared_socket::SharedSocket;
+use super::slot_calendar::SlotDemand;
 use super::{NetworkStatistics, QueueMonitor};
 
 /// One step receives at most this many datagrams, which is more than an aggregate frame has.
 const MAX_DATAGRAMS_PER_STEP: usize = 128;
 const MAX_RETRY_COUNT: u32 = 16;
+/// The state machine takes a lone sample for an outlier.
+const COST_CORRECTION_COUNT: u8 = 3;
 
 #[derive(Debug, thiserror::Error)]
 pub enum ExchangeFailure {
@@ -85,11 +92,19 @@ pub struct Exchange {
     link: DatagramLink,
     session: Session,
     opened_at: Instant,
+    /// The peer's address when the connection opened. A device may move to another.
+    gate_address: SocketAddr,
     pub queue: Arc<ExchangeQueue>,
     /// Whether this is a server whose device obeys its advice.
     sends_advice: bool,
     peer_clock: PeerClock,
     reply_slot: Option<Instant>,
+    /// On a server, the start and the demand of the device's last slot for long packets.
+    granted_slot: Option<(Instant, SlotDemand)>,
+    /// What the last packet of a slot has shown of a slow device.
+    slot_cost_sample: Option<CostSample>,
+    /// How many samples of a fast cost must still follow the last slow one.
+    correction_count: u8,
     burst_sender: BurstSender,
     burst_receiver: BurstReceiver,
     /// When to continue a burst that has filled the socket's buffer.
@@ -109,18 +124,21 @@ impl Exchange {
         session.channel.service_time = socket.service_time.clone();
         let queue = Arc::new(ExchangeQueue::new(now, has_gate && !is_server));
         queue.min_round_trip.lock().record_sample(Default::default(), connection.min_rtt());
+        queue.gate.lock().cost = socket.link_state.lock().own_cost;
         let link = DatagramLink::open(socket.clone(), connection.clone())?;
-        if !is_server {
-            socket.router.gates.lock().push((connection.remote_address(), queue.clone()));
-        }
+        socket.router.add_gate(connection.remote_address(), queue.clone());
         Some(Self {
             link,
             session,
             opened_at: now,
+            gate_address: connection.remote_address(),
             queue,
             sends_advice: has_gate && is_server,
             peer_clock: PeerClock::new(now),
             reply_slot: None,
+            granted_slot: None,
+            slot_cost_sample: None,
+            correction_count: 0,
             burst_sender: BurstSender::default(),
             burst_receiver: BurstReceiver::default(),
             burst_resume_time: now,
@@ -160,15 +178,25 @@ impl Exchange {
 
     fn handle_packet(
         &mut self,
-        (now, incoming): (Instant, Incoming),
+        ReceivedDatagram { incoming, arrival_time: now, byte_count, lost_count }: ReceivedDatagram,
         arrivals: &mut Arrivals,
         statistics: &Mutex<NetworkStatistics>,
         monitor: &QueueMonitor,
     ) -> Result<(), ExchangeFailure> {
         statistics.lock().received_packets += 1;
         self.queue.has_contact.store(true, std::sync::atomic::Ordering::Relaxed);
-        let (packet, advice, lost_count) = match incoming {
-            Incoming::Exchange(packet, advice, lost_count) => (packet, advice, lost_count),
+        let (packet, trailer) = match incoming {
+            Incoming::Exchange(packet, trailer) => (packet, trailer),
+            Incoming::Gate(GatePacket::Request(request, departure)) => {
+                self.record_arrival(now, u16::from_le_bytes(request.sent_at), departure, byte_count, lost_count);
+                return self.answer_request(now, request, monitor.get_delay(now));
+            }
+            Incoming::Gate(GatePacket::Grant(slot, advice)) => {
+                self.apply_advice(now, advice);
+                let clock_ms = self.session.channel.timer.get_clock_ms(now);
+                slot.inspect(|&slot| self.queue.gate.lock().apply_slot(now, clock_ms, slot));
+                return Ok(());
+            }
             Incoming::Burst(packet) if self.sends_advice => {
                 return Ok(self.burst_receiver.receive_packet(now, packet)?);
             }
@@ -179,12 +207,11 @@ impl Exchange {
             }
         };
         statistics.lock().received_message_bytes += packet.count_data_bytes() as u64;
-        let delay = self.peer_clock.record_arrival(now, packet.get_timestamp_ms());
-        self.link.socket.link_state.lock().record_packet(delay, lost_count);
-        if let Some(advice) = advice.filter(|_| self.queue.is_gated) {
-            self.queue.gate.lock().apply_advice(now, self.session.channel.timer.get_clock_ms(now), advice);
-            self.session.channel.timer.has_hidden_stations = advice.spacing_ms > 0;
-            advice.turn.inspect(|turn| self.burst_sender.conditions = turn.conditions);
+        let sent_ms = packet.get_timestamp_ms();
+        match trailer {
+            Some(Trailer::Advice(advice)) => self.apply_advice(now, advice),
+            Some(Trailer::Departure(departure)) => self.record_arrival(now, sent_ms, departure, byte_count, lost_count),
+            None => self.record_arrival(now, sent_ms, Departure::Contended(0), byte_count, lost_count),
         }
         for group in self.session.receive_packet(now, packet)? {
             arrivals.messages.extend(split_group(&group).ok_or(ExchangeFailure::CorruptMessage)?);
@@ -199,9 +226,58 @@ impl Exchange {
         Ok(())
     }
 
+    fn record_arrival(&mut self, now: Instant, sent_ms: u16, departure: Departure, byte_count: usize, lost_count: u32) {
+        let (Departure::Contended(fraction) | Departure::SlotStart(fraction)) = departure else { return };
+        let timestamp = Duration::from_millis(sent_ms.into()) + Duration::from_millis(fraction.into()) / 256;
+        let is_exclusive = matches!(departure, Departure::SlotStart(_));
+        let delay = self.peer_clock.record_arrival(now, timestamp, byte_count, is_exclusive);
+        if !is_exclusive {
+            self.link.socket.link_state.lock().record_packet(self.queue.get_cell(), delay, lost_count);
+        }
+        let cost = self
+            .peer_clock
+            .cost
+            .get_cost()
+            .filter(|&cost| if is_slow(cost) { is_exclusive } else { self.correction_count > 0 });
+        if let Some(cost) = cost {
+            self.correction_count = if is_slow(cost) { COST_CORRECTION_COUNT } else { self.correction_count - 1 };
+            self.slot_cost_sample = Some(CostSample { cost, kind: SampleKind::Short });
+        }
+    }
+
+    fn apply_advice(&mut self, now: Instant, advice: GateAdvice) {
+        if self.queue.is_gated {
+            self.queue.gate.lock().apply_advice(now, self.session.channel.timer.get_clock_ms(now), advice);
+            let (cost, mut link_state) = (self.queue.gate.lock().cost, self.link.socket.link_state.lock());
+            link_state.own_cost = cost;
+            link_state.had_hidden_stations = advice.spacing_ms > 0;
+            self.session.channel.timer.hidden_pace =
+                (advice.spacing_ms > 0).then_some(Duration::from_millis(advice.pace_ms.into()));
+            advice.turn.inspect(|turn| self.burst_sender.conditions = turn.conditions);
+        }
+    }
+
+    /// Among hidden stations, collisions and slots distort the spacing of a burst, so the timestamps overrule it.
+    fn select_cost_sample(&mut self, burst_sample: Option<CostSample>) -> Option<CostSample> {
+        let Some(sample) = burst_sample else { return self.slot_cost_sample.take() };
+        if self.link.socket.link_state.lock().get_service_frame().is_some() {
+            match self.peer_clock.cost.get_cost() {
+                Some(cost) if is_slow(cost) || is_slow(sample.cost) => {
+                    return Some(CostSample { cost, kind: SampleKind::Short });
+                }
+                None if sample.kind != SampleKind::Long => return None,
+                _ => {}
+            }
+        }
+        if sample.kind == SampleKind::Long {
+            self.peer_clock.cost.record_burst(Instant::now(), sample.cost);
+        }
+        Some(sample)
+    }
+
     fn collect_bursts(&mut self, arrivals: &mut Arrivals) -> Result<(), ExchangeFailure> {
         let bursts = self.burst_receiver.take_arrivals();
-        (arrivals.progress, arrivals.cost_sample) = (bursts.progress, bursts.cost_sample);
+        (arrivals.progress, arrivals.cost_sample) = (bursts.progress, self.select_cost_sample(bursts.cost_sample));
         for (packet_count, lost_count, packets_per_second) in bursts.rounds {
             self.link.socket.link_state.lock().record_burst(packet_count, lost_count, packets_per_second);
         }
@@ -214,9 +290,9 @@ impl Exchange {
 
 impl Drop for Exchange {
     fn drop(&mut self) {
-        self.link.socket.router.gates.lock().retain(|(_, queue)| !Arc::ptr_eq(queue, &self.queue));
+        self.link.socket.router.remove_gate(self.gate_address, &self.queue);
         // One of them may be the packet that closes the connection.
-        while let Some(datagram) = self.queue.take_held_datagram() {
+        while let Some(datagram) = self.queue.take_held_datagram(|_| true) {
             self.link.send_datagram(&datagram);
         }
     }

@@ -7,6 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
+use pallas_wire::access_point::CellId;
 use pallas_wire::message::exchange_role::ExchangeRole;
 use pallas_wire::message::{OutgoingMessage, Priority};
 use pallas_wire::time::WindowedMinimum;
@@ -31,8 +32,8 @@ const BLOCK_QUIET_TIME: Duration = Duration::from_micros(300);
 /// Further granted messages take streams.
 const MAX_QUEUED_BLOCKS: usize = 4;
 const MAX_SHORT_DATAGRAM_BYTES: usize = 64;
-/// Further datagrams count as lost. This is more than the least congestion window.
-const MAX_HELD_DATAGRAMS: usize = 64;
+/// Further datagrams count as lost. This is more than the largest congestion window.
+const MAX_HELD_DATAGRAMS: usize = 512;
 
 /// The concatenation of plain frames, each after its length.
 #[derive(Default)]
@@ -66,14 +67,19 @@ pub struct ExchangeQueue {
     /// Whether this is a device whose server sends advice for its gate, and receives bursts.
     pub(super) is_gated: bool,
     pub gate: Mutex<Gate>,
-    pub(super) changed: Notify,
+    pub(in crate::transport) changed: Notify,
     group: Mutex<MessageGroup>,
     blocks: Mutex<VecDeque<QueuedBlock>>,
     /// The datagrams of QUIC and discovery that wait for the gate.
     held_datagrams: Mutex<VecDeque<Vec<u8>>>,
     /// On a server, when the device's last turn starts.
     turn_start: Mutex<Option<Instant>>,
+    /// The airtime of a turn that has yet to get its slot.
+    turn_airtime: Mutex<Option<Duration>>,
     is_cancellation_due: AtomicBool,
+    is_advice_due: AtomicBool,
+    /// On a server, the cell of the device.
+    cell: Mutex<CellId>,
     /// Whether a granted message has just taken a stream.
     has_stream_burst: AtomicBool,
     is_burst_open: AtomicBool,
@@ -91,7 +97,7 @@ impl std::fmt::Debug for ExchangeQueue {
 }
 
 impl ExchangeQueue {
-    pub(super) fn new(now: Instant, is_gated: bool) -> Self {
+    pub(in crate::transport) fn new(now: Instant, is_gated: bool) -> Self {
         Self {
             is_gated,
             gate: Mutex::new(Gate::new(now)),
@@ -100,7 +106,10 @@ impl ExchangeQueue {
             blocks: Mutex::default(),
             held_datagrams: Mutex::default(),
             turn_start: Mutex::default(),
+            turn_airtime: Mutex::default(),
             is_cancellation_due: false.into(),
+            is_advice_due: false.into(),
+            cell: Mutex::default(),
             has_stream_burst: false.into(),
             is_burst_open: false.into(),
             has_contact: false.into(),
@@ -124,22 +133,36 @@ impl ExchangeQueue {
     pub fn try_push(&self, message: OutgoingMessage) -> Result<(), OutgoingMessage> {
         // A large write would take seconds through the spacing of the gate.
         let is_large = message.plain.len() > MAX_QUEUED_BYTES;
+        // The channel needs no parity, and its timestamps show the device's cost.
+        let is_slotted = message.priority.is_burst() && self.is_gated && self.gate.lock().avoids_bursts();
+        if is_slotted && self.has_space(&self.group.lock(), &message) {
+            self.push_message(&mut self.group.lock(), message);
+            return Ok(());
+        }
         if message.priority.is_burst() || (is_large && self.gate.lock().has_spaced_turn(Instant::now())) {
             return self.push_granted_message(message);
         }
         let mut group = self.group.lock();
         if message.priority > Priority::Write
-            || group.bytes.len() + MAX_LENGTH_PREFIX_BYTES + message.plain.len() > MAX_QUEUED_BYTES
+            || !self.has_space(&group, &message)
             || (!message.is_repetitive && !message.is_paced && message.plain.len() > MAX_INCOMPRESSIBLE_BYTES)
         {
             return Err(message);
         }
+        self.push_message(&mut group, message);
+        Ok(())
+    }
+
+    fn has_space(&self, group: &MessageGroup, message: &OutgoingMessage) -> bool {
+        group.bytes.len() + MAX_LENGTH_PREFIX_BYTES + message.plain.len() <= MAX_QUEUED_BYTES
+    }
+
+    fn push_message(&self, group: &mut MessageGroup, message: OutgoingMessage) {
         group.role = if group.bytes.is_empty() { message.role } else { group.role.union(message.role) };
         postcard::to_io(&Bytes::from(message.plain), &mut group.bytes).expect("a vector accepts every write");
         group.is_urgent |= !message.role.is_request;
         group.is_compressible |= message.is_repetitive;
         self.changed.notify_one();
-        Ok(())
     }
 
     fn push_granted_message(&self, message: OutgoingMessage) -> Result<(), OutgoingMessage> {
@@ -182,6 +205,23 @@ impl ExchangeQueue {
         self.is_cancellation_due.swap(false, Relaxed)
     }
 
+    pub fn request_advice(&self) {
+        self.is_advice_due.store(true, Relaxed);
+        self.changed.notify_one();
+    }
+
+    pub(super) fn take_advice_request(&self) -> bool {
+        self.is_advice_due.swap(false, Relaxed)
+    }
+
+    pub fn set_cell(&self, cell: CellId) {
+        *self.cell.lock() = cell;
+    }
+
+    pub fn get_cell(&self) -> CellId {
+        *self.cell.lock()
+    }
+
     pub(super) fn take_stream_burst(&self) -> bool {
         self.has_stream_burst.swap(false, Relaxed)
     }
@@ -197,6 +237,17 @@ impl ExchangeQueue {
 
     pub fn set_turn_start(&self, time: Instant) {
         *self.turn_start.lock() = Some(time);
+    }
+
+    /// Gives a turn of `airtime` the next free slot.
+    pub fn start_slotted_turn(&self, airtime: Duration) {
+        self.set_turn_start(Instant::now());
+        *self.turn_airtime.lock() = Some(airtime);
+        self.changed.notify_one();
+    }
+
+    pub(super) fn take_turn_airtime(&self) -> Option<Duration> {
+        self.turn_airtime.lock().take()
     }
 
     pub(super) fn get_turn_start(&self) -> Option<Instant> {
@@ -222,12 +273,21 @@ impl ExchangeQueue {
         true
     }
 
-    pub(super) fn has_held_datagram(&self) -> bool {
-        !self.held_datagrams.lock().is_empty()
+    pub(super) fn list_held_sizes(&self) -> Vec<usize> {
+        self.held_datagrams.lock().iter().map(Vec::len).collect()
     }
 
-    pub(super) fn take_held_datagram(&self) -> Option<Vec<u8>> {
-        self.held_datagrams.lock().pop_front()
+    /// Removes the first held datagram if its size `is_selected`. QUIC would take an overtaken one for lost.
+    pub(in crate::transport) fn take_held_datagram(&self, is_selected: impl FnOnce(usize) -> bool) -> Option<Vec<u8>> {
+        self.held_datagrams.lock().pop_front_if(|datagram| is_selected(datagram.len()))
+    }
+
+    pub(super) fn get_first_held_size(&self) -> Option<usize> {
+        self.held_datagrams.lock().front().map(Vec::len)
+    }
+
+    pub(super) fn count_group_bytes(&self) -> usize {
+        self.group.lock().bytes.len()
     }
 
     /// Returns from when the queued messages may leave.

@@ -18,6 +18,7 @@ use crate::transport::service_time::ServiceTime;
 
 /// With its header, the gate's advice and the tag, a segment fits the 1,200 bytes that every QUIC path carries.
 const MAX_SEGMENT_BYTES: usize = 1_120;
+const USUAL_HEADER_BYTES: usize = 20;
 /// No further message is taken while this many segments are unacknowledged.
 const WINDOW_SEGMENTS: usize = 24;
 /// Nor while a client's request is unacknowledged for this long, unless the peer awaits a reply. On an overloaded cell,
@@ -55,6 +56,11 @@ pub struct Packet {
 impl Packet {
     pub fn get_timestamp_ms(&self) -> u16 {
         u16::from_le_bytes(self.timestamps.sent_ms)
+    }
+
+    /// Returns about the size of its encoding, with a device's trailer.
+    pub fn estimate_bytes(&self) -> usize {
+        USUAL_HEADER_BYTES + self.count_data_bytes()
     }
 
     pub fn count_data_bytes(&self) -> usize {
@@ -129,6 +135,11 @@ impl Channel {
 
     pub fn sent_count(&self) -> u64 {
         self.sent_count
+    }
+
+    /// Returns whether the peer still has to answer or acknowledge a message.
+    pub fn has_pending_messages(&self) -> bool {
+        !self.pending_messages.is_empty()
     }
 
     fn count_acknowledged(&self) -> u64 {
@@ -243,6 +254,8 @@ impl Channel {
             let missing_count = missing_end.saturating_sub(self.count_acknowledged()) as usize;
             // A timeout is often a queue, so without a gap only the oldest segment is repeated.
             let count = missing_count.clamp(self.has_overdue_segment(now).into(), MAX_SEGMENTS_PER_RETRY);
+            // Segments that still wait at the gate would be queued twice.
+            let count = if self.outgoing_packets.iter().any(|packet| packet.segment.is_some()) { 0 } else { count };
             // If a first retry shows no loss, the reply is late or in flight, and will answer it.
             if self.release_requests(old_count) || count > 0 || !messages.is_empty() || packet.retry_count > 1 {
                 self.repeat_segments(now, count, 0);
@@ -337,14 +350,19 @@ impl Channel {
         }
     }
 
-    /// Returns the next packet, which has `waited` at the gate. With `is_sparing`, it skips those that a later one makes
-    /// redundant.
-    pub fn take_packet(&mut self, now: Instant, waited: Duration, is_sparing: bool) -> Option<Packet> {
-        let mut packet = self.outgoing_packets.pop_front()?;
-        while is_sparing && packet.segment.is_none() && packet.retry_count == 0 && !self.outgoing_packets.is_empty() {
-            packet = self.outgoing_packets.pop_front()?;
+    /// Removes the leading packets that a later one makes redundant.
+    pub fn skip_redundant_packets(&mut self) {
+        let is_redundant = |packet: &mut Packet| packet.segment.is_none() && packet.retry_count == 0;
+        while self.outgoing_packets.len() > 1 && self.outgoing_packets.pop_front_if(is_redundant).is_some() {}
+    }
+
+    /// Returns the next packet, which has `waited` at the gate.
+    pub fn take_packet(&mut self, now: Instant, waited: Duration) -> Option<Packet> {
+        let packet = self.outgoing_packets.pop_front()?;
+        for message in &mut self.pending_messages {
+            (message.sent_at, message.deadline) = (now.min(message.sent_at + waited), message.deadline + waited);
         }
-        self.pending_messages.iter_mut().for_each(|message| message.deadline += waited);
+        self.timer.delay_retry(waited);
         Some(Packet { timestamps: self.timer.create_timestamps(now), ..packet })
     }
 

@@ -12,6 +12,8 @@ use tokio::time::Instant;
 const MARGIN: Duration = Duration::from_millis(10);
 const INITIAL_ROUND_TRIP: Duration = Duration::from_millis(100);
 const BACKOFF_FACTOR: f64 = 2.5;
+/// Among hidden stations a retry has no probes, so it takes several to outlast a burst of loss. The pace limits them.
+const HIDDEN_BACKOFF_FACTOR: f64 = 1.7;
 /// The least interval that the backoff multiplies. A cell that starts to collapse yields no sample of its round trip.
 const MIN_BASE_INTERVAL: Duration = Duration::from_millis(40);
 const MIN_HIDDEN_BASE_INTERVAL: Duration = Duration::from_millis(100);
@@ -43,7 +45,8 @@ pub struct RetryTimer {
     pub queue_delay: Duration,
     /// The peer's last timestamp, and its arrival.
     peer_timestamp: Option<(u16, Instant)>,
-    pub has_hidden_stations: bool,
+    /// Among hidden stations, the pace of requests.
+    pub hidden_pace: Option<Duration>,
     retry_count: u32,
     last_retry_at: Option<Instant>,
 }
@@ -56,6 +59,11 @@ impl RetryTimer {
 
     pub fn get_clock_ms(&mut self, now: Instant) -> u16 {
         (now - *self.origin.get_or_insert(now)).as_millis() as u16
+    }
+
+    /// Returns what [`Self::get_clock_ms`] omits, in 256ths of a millisecond.
+    pub fn get_clock_fraction(&mut self, now: Instant) -> u8 {
+        ((now - *self.origin.get_or_insert(now)).subsec_micros() % 1_000 * 256 / 1_000) as u8
     }
 
     pub fn create_timestamps(&mut self, now: Instant) -> Timestamps {
@@ -101,6 +109,11 @@ impl RetryTimer {
         self.last_retry_at = Some(now);
     }
 
+    /// Records that the last retry has waited at the gate for `delay`.
+    pub fn delay_retry(&mut self, delay: Duration) {
+        self.last_retry_at = self.last_retry_at.map(|time| if self.retry_count > 0 { time + delay } else { time });
+    }
+
     pub fn record_progress(&mut self) {
         self.retry_count = 0;
     }
@@ -118,8 +131,11 @@ impl RetryTimer {
 
     /// Returns the earliest time from `deadline` on at which a retry is allowed.
     pub fn apply_backoff(&self, deadline: Instant) -> Instant {
-        let factor = BACKOFF_FACTOR.powi(self.retry_count.min(16) as i32);
-        let min_interval = if self.has_hidden_stations { MIN_HIDDEN_BASE_INTERVAL } else { MIN_BASE_INTERVAL };
+        let (factor, min_interval) = match self.hidden_pace {
+            Some(pace) => (HIDDEN_BACKOFF_FACTOR, MIN_HIDDEN_BASE_INTERVAL.max(pace / 2)),
+            None => (BACKOFF_FACTOR, MIN_BASE_INTERVAL),
+        };
+        let factor = factor.powi(self.retry_count.min(16) as i32);
         let interval = (self.estimate_max_round_trip() + MARGIN).max(min_interval).mul_f64(factor).min(MAX_INTERVAL);
         self.last_retry_at.map_or(deadline, |retry_at| deadline.max(retry_at + interval)) + 2 * self.queue_delay
     }

@@ -4,31 +4,63 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-use super::datagram::{OVERHEAD_BYTES, SendError};
+use super::datagram::{OVERHEAD_BYTES, SendError, Trailer};
 use super::{Exchange, ExchangeFailure, MAX_RETRY_COUNT};
+use crate::transport::gate::{Departure, GateAdvice};
 use crate::transport::liveness::send_keep_alive;
 
 /// Each time after this many unanswered retries, QUIC tests the path too. It detects a restarted or absent peer and a new address.
 const KEEP_ALIVE_RETRY_COUNT: u32 = 4;
 /// A burst is larger than a phone's send buffer, which takes several times this long to drain.
 const FULL_BUFFER_DELAY: Duration = Duration::from_millis(1);
+/// The message that starts a turn follows its plan within this time, and must not wait for the end of a window.
+const TURN_MESSAGE_DELAY: Duration = Duration::from_millis(5);
 /// The UDP payload that every QUIC path carries.
 const MIN_PAYLOAD_BYTES: usize = 1_200;
 
 impl Exchange {
     pub(super) fn next_deadline(&self, now: Instant) -> Option<Instant> {
         let channel = &self.session.channel;
-        let has_packet = !channel.outgoing_packets.is_empty() || self.queue.has_held_datagram();
-        let group_time = self.queue.get_group_time(now).filter(|_| channel.can_send(now));
-        let gated_time =
-            [has_packet.then_some(now), group_time, channel.next_deadline(), self.burst_sender.get_probe_time()];
-        let gated_time = gated_time.into_iter().flatten().min();
-        let gated_time = gated_time.map(|time| self.queue.gate.lock().get_send_time(time.max(now)));
-        let resume_time = (!self.burst_sender.outgoing_packets.is_empty()).then_some(self.burst_resume_time);
-        [gated_time, resume_time, self.get_block_time(), self.burst_receiver.next_deadline()]
+        let channel_time = match channel.outgoing_packets.front() {
+            Some(_) => (!self.is_channel_waiting()).then_some(now),
+            None => {
+                let group_time = self.queue.get_group_time(now).filter(|_| channel.can_send(now));
+                group_time.into_iter().chain(channel.next_deadline()).min()
+            }
+        };
+        let has_datagram = self.queue.get_first_held_size().is_some_and(|size| !self.is_long_datagram(size));
+        let (slot_time, request_time) = self.get_slot_times();
+        let gated_time = [channel_time, has_datagram.then_some(now), request_time, self.burst_sender.get_probe_time()];
+        let gated_time = gated_time.into_iter().flatten().min().map(|time| self.get_send_time(time.max(now)));
+        let can_resume = !self.burst_sender.outgoing_packets.is_empty() && !self.is_burst_waiting();
+        let resume_time = can_resume.then_some(self.burst_resume_time);
+        let slot_time = slot_time.map(|time| time.max(self.burst_resume_time));
+        [gated_time, slot_time, resume_time, self.get_block_time(), self.burst_receiver.next_deadline()]
             .into_iter()
             .flatten()
             .min()
+    }
+
+    /// Returns the earliest time from `time` on at which a packet that belongs to no burst or slot may leave.
+    fn get_send_time(&self, time: Instant) -> Instant {
+        if !self.sends_advice {
+            self.queue.gate.lock().get_send_time(time)
+        } else if self.queue.get_turn_start().is_some_and(|start| start + TURN_MESSAGE_DELAY > time) {
+            time
+        } else {
+            self.link.socket.link_state.lock().find_downlink_time(time, self.queue.get_cell())
+        }
+    }
+
+    /// A device learns the rest of its gate's state from the advice.
+    fn update_gate(&self) {
+        if self.sends_advice {
+            let has_frame = self.link.socket.link_state.lock().get_service_frame().is_some();
+            let (cost, mut gate) = (self.peer_clock.cost.get_cost(), self.queue.gate.lock());
+            (gate.cost, gate.uses_slots) = (cost, has_frame);
+        } else {
+            self.queue.gate.lock().retry_count = self.session.channel.timer.retry_count();
+        }
     }
 
     fn get_block_time(&self) -> Option<Instant> {
@@ -37,7 +69,15 @@ impl Exchange {
     }
 
     pub(super) fn send_due_packets(&mut self, now: Instant) -> Result<(), ExchangeFailure> {
-        self.queue.gate.lock().retry_count = self.session.channel.timer.retry_count();
+        self.update_gate();
+        if self.queue.take_advice_request() && self.sends_advice {
+            self.peer_clock.forget_history();
+            self.send_advice(now, None)?;
+        }
+        if let Some(airtime) = self.queue.take_turn_airtime() {
+            self.grant_turn_slot(now, airtime)?;
+        }
+        self.expedite_slot(now)?;
         if self.queue.take_cancellation() {
             self.burst_sender.cancel_blocks();
         }
@@ -46,12 +86,13 @@ impl Exchange {
         if self.queue.take_stream_burst() || is_block_due {
             self.session.channel.flush_acknowledgement(now);
         }
-        while is_block_due && self.send_channel_packet(now)? {}
+        while is_block_due && self.send_short_packet(now)? {}
         if is_block_due {
             self.start_block(now);
         }
+        self.send_slot_packets(now)?;
         self.send_burst_packets(now)?;
-        while self.queue.gate.lock().get_send_time(now) <= now && self.send_gated_packet(now)? {
+        while self.get_send_time(now) <= now && self.send_gated_packet(now)? {
             self.queue.gate.lock().record_send(now);
         }
         Ok(())
@@ -73,7 +114,8 @@ impl Exchange {
         if self.burst_receiver.next_deadline().is_some() {
             let mut link_state = self.link.socket.link_state.lock();
             self.burst_receiver.conditions = link_state.get_burst_conditions();
-            self.burst_receiver.request_repairs(now, |airtime| link_state.allocate_slot(now, airtime));
+            self.burst_receiver
+                .request_repairs(now, |airtime| link_state.extend_window(now, self.queue.get_cell(), airtime));
         }
         for packet in std::mem::take(&mut self.burst_receiver.outgoing_packets) {
             let result = self.link.send_burst_packet(&packet);
@@ -81,6 +123,7 @@ impl Exchange {
         }
         while self.burst_resume_time <= now
             && let Some(packet) = self.burst_sender.outgoing_packets.front()
+            && self.try_take_burst_airtime(now)
         {
             match self.link.send_burst_packet(packet) {
                 Err(SendError::BufferFull) => self.burst_resume_time = Instant::now() + FULL_BUFFER_DELAY,
@@ -97,12 +140,15 @@ impl Exchange {
     /// Returns false if nothing waits for the gate.
     fn send_gated_packet(&mut self, now: Instant) -> Result<bool, ExchangeFailure> {
         let prefers_held_datagram = std::mem::replace(&mut self.prefers_held_datagram, true);
-        if !(prefers_held_datagram && self.queue.has_held_datagram()) && self.send_channel_packet(now)? {
+        if !prefers_held_datagram && self.send_short_packet(now)? {
             return Ok(true);
         }
-        if let Some(datagram) = self.queue.take_held_datagram() {
+        if let Some(datagram) = self.queue.take_held_datagram(|size| !self.is_long_datagram(size)) {
             self.prefers_held_datagram = false;
             self.link.send_datagram(&datagram);
+            return Ok(true);
+        }
+        if self.send_short_packet(now)? || self.request_slot(now)? {
             return Ok(true);
         }
         let Some(probe) = self.burst_sender.poll_probe(now) else { return Ok(false) };
@@ -110,35 +156,55 @@ impl Exchange {
         self.count_packet(result).map(|()| true)
     }
 
-    /// Returns false if the channel has no packet, and neither a queued message nor a timeout gives it one.
-    fn send_channel_packet(&mut self, now: Instant) -> Result<bool, ExchangeFailure> {
+    /// Returns false if the channel has no packet that may leave without a slot.
+    fn send_short_packet(&mut self, now: Instant) -> Result<bool, ExchangeFailure> {
         let channel = &self.session.channel;
         let has_group = self.queue.get_group_time(now) == Some(now) && channel.can_send(now);
         if channel.outgoing_packets.is_empty() && !has_group && channel.next_deadline().is_none_or(|time| time > now) {
             return Ok(false);
         }
-        let advice = self.sends_advice.then(|| {
-            let turn_start = self.queue.get_turn_start();
-            self.link.socket.link_state.lock().create_advice(now, &self.peer_clock, turn_start, &mut self.reply_slot)
-        });
-        self.session.channel.reply_delay = advice.map_or(Duration::ZERO, |(_, delay)| delay);
+        let advice = self.sends_advice.then(|| self.create_advice(now));
         if self.session.channel.outgoing_packets.is_empty() {
             self.fill_channel(now, has_group)?;
         }
-        let channel = &mut self.session.channel;
-        self.queue.gate.lock().retry_count = channel.timer.retry_count();
-        let waited = self.waiting_since.take().map_or(Duration::ZERO, |time| now - time);
-        let is_sparing = self.queue.gate.lock().is_restrictive(now)
-            || advice.is_some_and(|(advice, _)| advice.spacing_ms > 0 && advice.turn.is_none());
-        let Some(packet) = channel.take_packet(now, waited, is_sparing) else {
+        self.update_gate();
+        if self.queue.gate.lock().is_restrictive(now)
+            || advice.is_some_and(|advice| advice.spacing_ms > 0 && advice.turn.is_none())
+        {
+            self.session.channel.skip_redundant_packets();
+        }
+        if self.is_channel_waiting() {
+            self.waiting_since.get_or_insert(now);
             return Ok(false);
-        };
-        self.waiting_since = (!channel.outgoing_packets.is_empty()).then_some(now);
-        let result = self.link.send_packet(&packet, advice.map(|(advice, _)| advice));
+        }
+        let departure = Departure::Contended(self.session.channel.timer.get_clock_fraction(now));
+        let departure = self.queue.is_gated.then_some(Trailer::Departure(departure));
+        self.send_channel_packet(now, advice.map(Trailer::Advice).or(departure))
+    }
+
+    /// Returns false if the channel has no packet.
+    pub(super) fn send_channel_packet(
+        &mut self,
+        now: Instant,
+        trailer: Option<Trailer>,
+    ) -> Result<bool, ExchangeFailure> {
+        let waited = self.waiting_since.take().map_or(Duration::ZERO, |time| now - time);
+        let Some(packet) = self.session.channel.take_packet(now, waited) else { return Ok(false) };
+        self.waiting_since = (!self.session.channel.outgoing_packets.is_empty()).then_some(now);
+        let result = self.link.send_packet(&packet, trailer);
         self.count_packet(result).map(|()| true)
     }
 
-    fn fill_channel(&mut self, now: Instant, has_group: bool) -> Result<(), ExchangeFailure> {
+    pub(super) fn create_advice(&mut self, now: Instant) -> GateAdvice {
+        let (turn_start, mut link_state) = (self.queue.get_turn_start(), self.link.socket.link_state.lock());
+        let (advice, reply_delay) =
+            link_state.create_advice(now, self.queue.get_cell(), &self.peer_clock, turn_start, &mut self.reply_slot);
+        let slot_delay = self.granted_slot.map_or(Duration::ZERO, |(start, _)| start - now);
+        self.session.channel.reply_delay = reply_delay.max(slot_delay);
+        advice
+    }
+
+    pub(super) fn fill_channel(&mut self, now: Instant, has_group: bool) -> Result<(), ExchangeFailure> {
         if has_group {
             self.sent_counts.sent_message_bytes += self.session.send_group(now, &self.queue.take_group(now)) as u64;
         } else if self.session.channel.handle_timeout(now) {
@@ -152,7 +218,7 @@ impl Exchange {
     }
 
     /// A full buffer counts as packet loss.
-    fn count_packet(&mut self, result: Result<(), SendError>) -> Result<(), ExchangeFailure> {
+    pub(super) fn count_packet(&mut self, result: Result<(), SendError>) -> Result<(), ExchangeFailure> {
         self.sent_counts.sent_packets += 1;
         if result == Err(SendError::NumbersExhausted) { Err(ExchangeFailure::PacketNumbersExhausted) } else { Ok(()) }
     }

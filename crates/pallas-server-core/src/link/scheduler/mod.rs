@@ -5,6 +5,7 @@
 //! journal/link-bursts.md and journal/link-cells.md have the options.
 
 mod calendar;
+mod frames;
 mod request_rate;
 mod sender_limit;
 mod shares;
@@ -18,7 +19,7 @@ use std::sync::LazyLock;
 use std::time::Duration;
 
 use pallas_wire::access_point::AccessPoint;
-use pallas_wire::airtime::{BurstProgress, ByteCost, SHORT_SAMPLE_BYTES};
+use pallas_wire::airtime::{BurstProgress, ByteCost, SHORT_SAMPLE_BYTES, TimedTurn};
 use pallas_wire::ids::ConnectionId;
 use pallas_wire::stripe::HolderId;
 use pallas_wire::time::Instant;
@@ -78,10 +79,8 @@ const MAX_PAUSE: Duration = Duration::from_millis(150);
 /// While a site connects, small turns start this far apart. That ends once no handshake has finished for the second time.
 const HANDSHAKE_TURN_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_HANDSHAKE_GAP: Duration = Duration::from_secs(1);
-/// Turns pause while small messages wait longer than this for the link.
+/// Turns pause while small messages wait longer than this for the link. Each class still gets its minimum share.
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(80);
-/// Each urgency still gets one turn in this interval, because that wait is only an estimate.
-const MAX_QUEUE_PAUSE: Duration = Duration::from_secs(1);
 /// A site with more connections has many cells, and its handshakes take too long to wait for.
 const MAX_PAUSING_CONNECTIONS: usize = 640;
 /// A turn that its owner never finishes is forgotten after this long.
@@ -115,8 +114,6 @@ pub struct AirtimeScheduler {
     max_round_trip: Duration,
     /// Until then, the link has a queue.
     queue_drain_time: Instant,
-    /// For each [`Urgency`], the later of the start of that queue and the last turn.
-    queue_pause_starts: [Instant; 3],
     /// Until then, turns are rare and only as large as a sample.
     handshakes_end: Instant,
     pub waiting_handshake_count: usize,
@@ -124,10 +121,10 @@ pub struct AirtimeScheduler {
     /// The number of `devices` with a gated connection.
     gated_count: usize,
     pub(super) is_restoring: bool,
-    /// The end of the slots behind the last two windows that have any, the older first.
-    slot_ends: [Instant; 2],
+    /// The end of the slots behind the current window and the next.
+    pub(super) slot_ends: [Instant; 2],
     /// The timed turns that the transport has yet to learn of.
-    pub(super) turn_starts: Vec<(ConnectionId, Instant)>,
+    pub(super) timed_turns: Vec<TimedTurn>,
 }
 
 impl AirtimeScheduler {
@@ -211,9 +208,6 @@ impl AirtimeScheduler {
 
     /// An access point gets the channel no more often than each station, so its queue drains only while turns pause.
     pub fn record_queue_delay(&mut self, now: Instant, delay: Duration) {
-        if now - self.queue_drain_time >= MAX_PAUSE {
-            self.queue_pause_starts = [now; _];
-        }
         if delay > MAX_QUEUE_DELAY {
             self.queue_drain_time = self.queue_drain_time.max(now + (delay - MAX_QUEUE_DELAY).min(MAX_PAUSE));
         }
@@ -255,16 +249,14 @@ impl AirtimeScheduler {
             Urgency::Critical | Urgency::Foreground => FOREGROUND_TURN_AIRTIME,
             Urgency::Background => BACKGROUND_TURN_AIRTIME,
         };
-        let earliest_time = self.shares.find_start_time(now, request.class, blocked_until);
+        let earliest_time = self.shares.find_start_time(now, request.class, blocked_until.max(self.queue_drain_time));
         let calendar = self.get_calendar(request.cell);
         let (sender_limit, last_turn) = (calendar.get_sender_limit(), calendar.turns.values().next_back());
         let last_grant_time = last_turn.map_or(Instant::default(), |turn| turn.granted_at);
         let has_handshakes = self.has_handshakes(now);
         let earliest_time = earliest_time.max(last_grant_time + HANDSHAKE_TURN_INTERVAL * u32::from(has_handshakes));
-        let max_pause_end = self.queue_pause_starts[request.urgency as usize] + MAX_QUEUE_PAUSE;
-        let pause_end = calendar.paused_until.max(self.queue_drain_time.min(max_pause_end));
         let start_time = earliest_time
-            .max(pause_end)
+            .max(calendar.paused_until)
             .max(self.find_downlink_time(now, request))
             .max(self.find_start_time(now, request, airtime, blocked_until > now));
         if start_time > now {
@@ -314,11 +306,11 @@ impl AirtimeScheduler {
         let airtime = Duration::from_secs_f64(seconds_per_byte * byte_count as f64);
         self.max_round_trip = device.round_trip.max(self.max_round_trip * 63 / 64);
         let timeout = TURN_TIMEOUT * (1 << device.consecutive_failure_count.min(MAX_TIMEOUT_DOUBLINGS));
-        self.shares.charge_airtime(now, request.class, airtime);
+        self.shares.charge_turn(now, request.class, airtime);
         let (planned_start, deadline) = match self.find_timed_connection(request) {
             Some(connection) => {
                 let start_time = self.plan_timed_start(now, request);
-                self.turn_starts.push((connection, start_time));
+                self.timed_turns.push(TimedTurn { connection, start_time, airtime });
                 // A late repair waits for the next window.
                 let repair_delay = self.get_reserved_frame().map_or(Duration::ZERO, |frame| frame.period);
                 (start_time, start_time + device.round_trip + airtime * 2 + timeout + repair_delay)
@@ -341,7 +333,6 @@ impl AirtimeScheduler {
             measured_seconds_per_byte: None,
             foreign_airtimes: Default::default(),
         };
-        self.queue_pause_starts[request.urgency as usize] = now;
         self.turn_count += 1;
         tracing::trace!(turn = self.turn_count, holder = %request.holder, cell = ?request.cell, byte_count, ?airtime, round_trip = ?device.round_trip, ?now, ?planned_start, "granted a turn");
         let id = TurnId { number: self.turn_count, cell: request.cell };
@@ -452,6 +443,8 @@ impl AirtimeScheduler {
     /// Returns how long a byte of the next turn of `holder` is expected to take.
     pub fn estimate_seconds_per_byte(&self, now: Instant, holder: HolderId, cost: ByteCost) -> f64 {
         let usual_ratio = self.get_calendar(self.cells.get_cell(holder)).sender_limit.get_duration_ratio();
+        // A cell can be faster than the least cost says, but a slow device is not faster than its own.
+        let usual_ratio = if cost > ByteCost::from(MAX_HIDDEN_COST) { usual_ratio.max(1.0) } else { usual_ratio };
         cost.get_airtime(1).as_secs_f64()
             * clamp_duration_ratio(usual_ratio * self.get_relative_duration(now, holder, cost))
     }

@@ -26,6 +26,11 @@ const REQUEST_AIRTIME: Duration = Duration::from_millis(1);
 /// Several cells or a faster link carry more requests than that airtime predicts.
 const MIN_SPARE_LIMIT: f64 = 0.3;
 
+/// The windows of frames and their guards take the rest.
+const FRAME_SPARE_FACTOR: f64 = 0.35;
+/// The guard of a turn's slot, and its packets in a window.
+const SLOT_OVERHEAD: Duration = Duration::from_millis(4);
+
 /// No user waits for maintenance, so its turns start at least this multiple of their airtime apart. The multiple grows
 /// by one with each of the second number of requests a second, up to the third value.
 const MAINTENANCE_PERIOD_MULTIPLE: u32 = 4;
@@ -34,8 +39,7 @@ const MAX_MAINTENANCE_PERIOD_MULTIPLE: u32 = 14;
 
 fn get_min_share(class: Class) -> f64 {
     match class {
-        Class::Succession => 1.0,
-        Class::Interactive | Class::Backlog => 0.1,
+        Class::Succession | Class::Interactive | Class::Backlog => 0.1,
         Class::Subscription | Class::Attachment => 0.08,
         Class::Maintenance => 0.05,
     }
@@ -46,6 +50,8 @@ pub struct ClassShares {
     pub request_rate: RequestRate,
     /// The number of cells beyond the first. The shares are those of all cells together.
     pub(super) extra_cell_count: u32,
+    /// Whether requests have a window in each frame. Then they outrank every turn.
+    pub(in crate::link) has_frames: bool,
     /// For each class, from when it is below its minimum share.
     guaranteed_times: [Instant; Class::COUNT],
     /// The share that the classes below backlogs have yielded to requests, at `updated_at`.
@@ -68,28 +74,31 @@ impl ClassShares {
         (self.yielded_share, self.updated_at) = (1.0 - share, now);
     }
 
-    fn get_cell_request_rate(&self, now: Instant) -> f64 {
+    pub fn get_cell_request_rate(&self, now: Instant) -> f64 {
         self.request_rate.get_per_second(now) / f64::from(1 + self.extra_cell_count)
     }
 
     fn get_spare_share(&self, now: Instant) -> f64 {
         let limit = (1.0 - self.get_cell_request_rate(now) * REQUEST_AIRTIME.as_secs_f64()).max(MIN_SPARE_LIMIT);
+        let limit = if self.has_frames { limit * FRAME_SPARE_FACTOR } else { limit };
         let growth = SPARE_GROWTH_PER_SECOND * (now - self.updated_at).as_secs_f64();
         (1.0 - self.yielded_share + growth).clamp(MIN_SPARE_SHARE, limit)
     }
 
-    /// Returns from when `class` may use the link, if higher classes wait until `blocked_until`.
+    /// Returns from when `class` may use the link, if higher classes or queued requests need it until `blocked_until`.
     pub fn find_start_time(&mut self, now: Instant, class: Class, blocked_until: Instant) -> Instant {
         let guaranteed_time = &mut self.guaranteed_times[class as usize];
         if now - *guaranteed_time > IDLE_TIMEOUT {
             *guaranteed_time = now + FIRST_GUARANTEE_DELAY;
         }
-        let spare_time = match class {
-            Class::Succession | Class::Interactive | Class::Backlog => Instant::default(),
-            Class::Subscription | Class::Attachment => self.spare_time,
-            Class::Maintenance => self.spare_time.max(self.maintenance_time),
-        };
-        spare_time.max(blocked_until).min(*guaranteed_time)
+        let guaranteed_time = *guaranteed_time;
+        let spare_time = if self.takes_spare_time(class) { self.spare_time } else { Instant::default() };
+        let maintenance_time = if class == Class::Maintenance { self.maintenance_time } else { Instant::default() };
+        spare_time.max(maintenance_time).max(blocked_until).min(guaranteed_time)
+    }
+
+    fn takes_spare_time(&self, class: Class) -> bool {
+        class > Class::Backlog || self.has_frames
     }
 
     pub fn charge_airtime(&mut self, now: Instant, class: Class, airtime: Duration) {
@@ -100,6 +109,10 @@ impl ClassShares {
         *guaranteed_time = (*guaranteed_time).clamp(earliest_time, now) + guaranteed_period;
         self.spare_time = self.spare_time.clamp(earliest_time, now + IDLE_TIMEOUT) + spare_period;
         self.maintenance_time = self.maintenance_time.max(now + maintenance_period);
+    }
+
+    pub(super) fn charge_turn(&mut self, now: Instant, class: Class, airtime: Duration) {
+        self.charge_airtime(now, class, if self.has_frames { airtime + SLOT_OVERHEAD } else { airtime });
     }
 
     /// Returns `airtime` that was charged and not used, as on a link that is faster than any cost.
@@ -118,7 +131,7 @@ impl ClassShares {
         let multiple = MAX_MAINTENANCE_PERIOD_MULTIPLE.min(MAINTENANCE_PERIOD_MULTIPLE + step_count);
         [
             airtime.div_f64(get_min_share(class)),
-            if class > Class::Backlog { airtime.div_f64(self.get_spare_share(now)) } else { Duration::ZERO },
+            if self.takes_spare_time(class) { airtime.div_f64(self.get_spare_share(now)) } else { Duration::ZERO },
             if class == Class::Maintenance { airtime * multiple } else { Duration::ZERO },
         ]
     }

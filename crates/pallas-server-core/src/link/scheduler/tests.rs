@@ -15,19 +15,24 @@ fn create_request(urgency: Urgency) -> TurnRequest {
 }
 
 #[test]
-fn each_urgency_gets_a_turn_every_second_while_the_queue_delay_stays_high() {
-    let (mut scheduler, mut turn_counts) = (AirtimeScheduler::default(), [0; 3]);
-    for now in (1_000..11_500).step_by(10).map(|milliseconds| Instant(Duration::from_millis(milliseconds))) {
+fn each_class_gets_its_minimum_share_while_the_queue_delay_stays_high() {
+    let (mut scheduler, mut airtimes) = (AirtimeScheduler::default(), [Duration::ZERO; 3]);
+    let mut running_turns = Vec::new();
+    for now in (10_000..30_000).step_by(10).map(|milliseconds| Instant(Duration::from_millis(milliseconds))) {
         scheduler.record_queue_delay(now, Duration::from_millis(200));
+        for (_, turn) in running_turns.extract_if(.., |(end_time, _)| *end_time <= now) {
+            scheduler.finish_turn(now, turn);
+        }
         for (index, urgency) in [Urgency::Critical, Urgency::Foreground, Urgency::Background].into_iter().enumerate() {
             if let Ok(byte_count) = scheduler.request_turn(now, create_request(urgency), now) {
-                let turn = scheduler.start_turn(now, create_request(urgency), byte_count);
-                scheduler.finish_turn(now, turn);
-                turn_counts[index] += 1;
+                let airtime = ByteCost::MIN.get_airtime(byte_count);
+                running_turns.push((now + airtime, scheduler.start_turn(now, create_request(urgency), byte_count)));
+                airtimes[index] += airtime;
             }
         }
     }
-    assert_eq!(turn_counts, [10; 3]);
+    let shares = airtimes.map(|airtime| airtime.div_duration_f64(Duration::from_secs(20)));
+    assert!(shares.iter().all(|share| (0.04..0.11).contains(share)), "{shares:?}");
 }
 
 #[test]

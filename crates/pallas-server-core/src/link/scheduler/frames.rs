@@ -1,0 +1,66 @@
+//! Among hidden stations, the turns leave a window in each frame to the short packets of all other devices.
+
+use std::time::Duration;
+
+use pallas_wire::airtime::Frame;
+use pallas_wire::time::Instant;
+
+use super::calendar::Calendar;
+use super::{AirtimeScheduler, TurnRequest};
+
+/// While a server restores, few packets belong to no turn.
+const RESTORE_FRAME: Frame = Frame { period: Duration::from_millis(500), window: Duration::from_millis(22) };
+/// In service, only hidden stations need frames, because they double the time to saved.
+const SERVICE_FRAME: Frame = Frame { period: Duration::from_millis(100), window: Duration::from_millis(50) };
+/// Radios repeat the last packets of a window for this long.
+const WINDOW_GUARD: Duration = Duration::from_millis(4);
+/// No turn starts if less time than this is left before a window.
+const MIN_TURN_AIRTIME: Duration = Duration::from_millis(8);
+/// Frames need this share of devices with a gate. The answers of the others need pauses instead.
+const MIN_GATED_SHARE: f64 = 0.9;
+
+impl AirtimeScheduler {
+    pub(in crate::link) fn set_hidden_stations(&mut self, has_hidden_stations: bool) {
+        self.has_hidden_stations = has_hidden_stations;
+    }
+
+    pub fn get_frame(&self) -> Option<Frame> {
+        let is_gated = self.gated_count as f64 > MIN_GATED_SHARE * self.devices.len() as f64;
+        let service_frame = self.has_hidden_stations.then_some(SERVICE_FRAME);
+        if self.is_restoring { Some(RESTORE_FRAME) } else { service_frame }.filter(|_| is_gated)
+    }
+
+    /// Returns the frame in which rounds and all long packets have their times.
+    pub fn get_service_frame(&self) -> Option<Frame> {
+        self.get_frame().filter(|_| !self.is_restoring)
+    }
+
+    /// Stations that hear each other lose less by contending with a burst. The senders of a higher limit are in unknown
+    /// cells, and a window would leave all of them idle. The idle devices still get the frame, in case it is needed later.
+    pub fn get_reserved_frame(&self) -> Option<Frame> {
+        let has_lone_senders = || self.calendars.values().all(|calendar| calendar.get_sender_limit() == 1);
+        self.get_frame().filter(|_| self.has_hidden_stations && (!self.is_restoring || has_lone_senders()))
+    }
+
+    /// Returns whether a reply would probably meet a burst.
+    pub fn defers_replies(&self, now: Instant) -> bool {
+        let is_pulling = || self.calendars.values().any(Calendar::has_large_turn) && self.handshakes_end <= now;
+        self.get_reserved_frame().is_some() && (!self.is_restoring || is_pulling())
+    }
+
+    /// Returns the first time from `time` on at which a turn leaves the windows and their slots free.
+    pub(super) fn skip_window(&self, time: Instant) -> Instant {
+        let Some(frame) = self.get_reserved_frame() else { return time };
+        let window_start = frame.find_window_start(time + MIN_TURN_AIRTIME + self.get_guard());
+        let slots_end =
+            self.slot_ends.into_iter().find(|&end| end > window_start && end <= window_start + frame.period);
+        let start = time.max(slots_end.unwrap_or_default().max(window_start + frame.window) + WINDOW_GUARD);
+        let has_space = start + MIN_TURN_AIRTIME + self.get_guard() < window_start + frame.period;
+        if has_space { start } else { self.skip_window(window_start + frame.period) }
+    }
+
+    /// The access point's long frames make all stations defer and then start together, so they avoid a busy window.
+    pub(super) fn find_downlink_time(&self, now: Instant, request: TurnRequest) -> Instant {
+        if request.is_uplink || self.is_restoring { now } else { self.skip_window(now) }
+    }
+}
