@@ -304,10 +304,14 @@ impl Dialer {
         }
         let recent_addresses = self.connected_addresses.0.iter().chain(&self.resolved_addresses.0);
         let addresses: BTreeSet<_> = self.options.probe_addresses.iter().chain(recent_addresses).collect();
+        // The heartbeats of a voter's server show more than its reply would.
+        let has_heartbeats = self.mode == DiscoveryMode::Voter
+            && self.table.get_last_certified_contact().is_some_and(|(_, time)| time.elapsed() < SILENCE_TIMEOUT);
+        let live_address = self.find_certified_address().filter(|_| has_heartbeats);
         // A server that is being dialled is found, and a whole site's probes would compete with the handshakes.
         addresses
             .into_iter()
-            .filter(|address| !self.grants.contains_key(address))
+            .filter(|&address| !self.grants.contains_key(address) && Some(*address) != live_address)
             .for_each(|&address| self.send_probe(address));
         self.schedule_probes();
     }
@@ -359,7 +363,14 @@ impl Dialer {
         if packet.kind == PacketKind::ProbeRequest && packet.site_id == self.probe.site_id {
             return self.send_probe((source.ip(), packet.instance_id as u16).into());
         }
+        if packet.kind == PacketKind::Beacon && self.find_certified_address() == Some(canonicalize_address(source)) {
+            self.table.record_certified_beacon();
+        }
         self.handle_beacon(source, packet, self.draw_dial_delay());
+    }
+
+    fn find_certified_address(&self) -> Option<SocketAddr> {
+        self.table.get_last_certified_contact().map(|(address, _)| canonicalize_address(address))
     }
 
     /// A beacon reaches a whole site at once, whose handshakes overflow the link's queue unless they are spread.

@@ -98,6 +98,8 @@ pub struct ConnectionTable {
     pub admission: Admission,
     /// On a device, the connection to the server that it obeys, and the arrival time of its last message.
     certified_connection: Mutex<Option<(ConnectionId, Instant)>>,
+    /// When the last beacon of that server arrived unrequested.
+    certified_beacon_time: Mutex<Option<Instant>>,
     statistics: Mutex<NetworkStatistics>,
     status_handler: Mutex<Option<mpsc::Sender<StatusQuery>>>,
 }
@@ -118,6 +120,7 @@ impl ConnectionTable {
                 queue_monitor,
                 admission: Admission::default(),
                 certified_connection,
+                certified_beacon_time: Mutex::default(),
                 statistics,
                 status_handler,
             }),
@@ -269,14 +272,21 @@ impl ConnectionTable {
         }
     }
 
-    /// Only the certified connection must show the loss of its server soon.
+    /// Only the certified connection must show the loss of its server soon, and the end of its beacons does that too.
     fn get_keep_alive_factor(&self, id: ConnectionId) -> usize {
         let certified_connection = *self.certified_connection.lock();
+        let has_beacons =
+            self.certified_beacon_time.lock().is_some_and(|time| time.elapsed() < liveness::BEACON_TIMEOUT);
         match certified_connection {
+            Some((certified, _)) if certified == id && has_beacons => liveness::BEACON_KEEP_ALIVE_FACTOR,
             Some((certified, _)) if certified == id => 1,
             Some(_) => liveness::MAX_KEEP_ALIVE_FACTOR,
             None => self.count_connections(),
         }
+    }
+
+    pub fn record_certified_beacon(&self) {
+        *self.certified_beacon_time.lock() = Some(Instant::now());
     }
 
     /// Returns the address of the certified connection, and the arrival time of its last message.

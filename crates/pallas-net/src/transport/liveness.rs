@@ -18,6 +18,9 @@ const KEEP_ALIVE_CHECKS: usize = 25;
 const MAX_ADVANCE_CHECKS: usize = 18;
 /// Multiplies the keep-alive interval of a connection other than the certified one, so that a standby adds little traffic.
 pub const MAX_KEEP_ALIVE_FACTOR: usize = 3;
+/// The same for the certified one, until the beacons of its server pause for the timeout.
+pub const BEACON_KEEP_ALIVE_FACTOR: usize = 2;
+pub const BEACON_TIMEOUT: Duration = Duration::from_secs(4);
 const UNRESPONSIVE_CHECKS: usize = 4;
 /// Among hidden stations a packet may wait for seconds, and a needless handshake costs more than a late detection.
 const HIDDEN_UNRESPONSIVE_CHECKS: usize = 12;

@@ -30,8 +30,13 @@ impl Calendar {
         }
     }
 
-    /// Returns when fewer turns will be on the air than the sender limit allows.
+    /// Returns when the next turn may start.
     pub fn find_idle_time(&self, now: Instant) -> Instant {
+        self.find_turns_end(now).max(self.paused_until)
+    }
+
+    /// Returns when fewer turns will be on the air than the sender limit allows.
+    pub fn find_turns_end(&self, now: Instant) -> Instant {
         let mut turns = Vec::from_iter(self.turns.values().filter(|turn| turn.deadline > now));
         turns.sort_by_key(|turn| turn.get_ready_time());
         let mut idle_times = vec![Instant::default(); self.get_sender_limit()];

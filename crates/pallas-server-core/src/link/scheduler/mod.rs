@@ -184,7 +184,7 @@ impl AirtimeScheduler {
         let is_pausing = self.cells.count_cells() == 1 && self.get_reserved_frame().is_none();
         let cell = self.cells.iter_cells().next().filter(|_| is_pausing);
         let Some(calendar) = cell.and_then(|cell| self.calendars.get_mut(&cell)) else { return now };
-        let idle_time = calendar.find_idle_time(now).min(now + FOREGROUND_TURN_AIRTIME * LONG_TURN_MULTIPLE as u32);
+        let idle_time = calendar.find_turns_end(now).min(now + FOREGROUND_TURN_AIRTIME * LONG_TURN_MULTIPLE as u32);
         if idle_time <= now || calendar.get_sender_limit() > 1 {
             return now;
         }
@@ -255,8 +255,10 @@ impl AirtimeScheduler {
         let last_grant_time = last_turn.map_or(Instant::default(), |turn| turn.granted_at);
         let has_handshakes = self.has_handshakes(now);
         let earliest_time = earliest_time.max(last_grant_time + HANDSHAKE_TURN_INTERVAL * u32::from(has_handshakes));
+        // A timed turn is granted during a pause, and starts at its end.
+        let pause_end = if self.find_timed_connection(request).is_some() { now } else { calendar.paused_until };
         let start_time = earliest_time
-            .max(calendar.paused_until)
+            .max(pause_end)
             .max(self.find_downlink_time(now, request))
             .max(self.find_start_time(now, request, airtime, blocked_until > now));
         if start_time > now {
@@ -443,7 +445,7 @@ impl AirtimeScheduler {
     /// Returns how long a byte of the next turn of `holder` is expected to take.
     pub fn estimate_seconds_per_byte(&self, now: Instant, holder: HolderId, cost: ByteCost) -> f64 {
         let usual_ratio = self.get_calendar(self.cells.get_cell(holder)).sender_limit.get_duration_ratio();
-        // A cell can be faster than the least cost says, but a slow device is not faster than its own.
+        // A ratio below 1 is that of devices which are faster than any cost, and says nothing about a slow one.
         let usual_ratio = if cost > ByteCost::from(MAX_HIDDEN_COST) { usual_ratio.max(1.0) } else { usual_ratio };
         cost.get_airtime(1).as_secs_f64()
             * clamp_duration_ratio(usual_ratio * self.get_relative_duration(now, holder, cost))
