@@ -228,9 +228,10 @@ impl UploadTurns {
                     self.next_deadline.into_iter().chain([due_time]).min().filter(|_| !self.waiting.is_empty());
                 return false;
             }
-            // Devices take unequal times to prepare their uploads, which must not all reach the link at once.
+            // Devices take unequal times to prepare their uploads, which must not all reach the link at once without slots.
             let on_time = running.filter(|turn| context.link.scheduler.get_deadline(turn.id) > now);
-            on_time.map(|turn| turn.airtime).sum::<Duration>().mul_f64(turn_period) < MAX_PLANNED_DURATION
+            let planned_duration = on_time.map(|turn| turn.airtime).sum::<Duration>().mul_f64(turn_period);
+            planned_duration < MAX_PLANNED_DURATION || context.link.scheduler.get_service_frame().is_some()
         });
         if let Some(time) = self.next_deadline {
             context.link.defer_flow(Class::Backlog, Flow::Upload, time);

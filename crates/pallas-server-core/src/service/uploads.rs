@@ -34,6 +34,8 @@ const MIN_DRAIN_FREE_BYTES: u64 = 256 << 10;
 /// A backlog that makes no progress for this long, as on a full site, is no drain.
 const MAX_DRAIN_STALL: Duration = Duration::from_secs(5);
 
+const SLOTTED_CREDIT_BYTES: u32 = 32 << 10;
+
 const SEAL_DELAY: Duration = Duration::from_secs(2);
 
 /// The status omits a smaller backlog, which is saved within about a second.
@@ -186,7 +188,12 @@ impl Service {
         receipts: Vec<Receipt>,
     ) {
         let is_busy = self.turns.has_waiting_uploads() || self.is_in_startup_period(context.now);
-        let credit_bytes = self.congestion.compute_credit_bytes(context.get_link_cost(connection), is_busy);
+        let cost = context.get_link_cost(connection);
+        let credit_bytes = self.congestion.compute_credit_bytes(cost, is_busy);
+        // The offers of a slow device have slots, like a turn, and an answer takes most of a second.
+        let has_slots = context.link.scheduler.get_service_frame().is_some()
+            && context.find_holder(connection).is_some_and(|holder| context.link.costs.is_slow(holder));
+        let credit_bytes = if has_slots { credit_bytes.max(SLOTTED_CREDIT_BYTES) } else { credit_bytes };
         roster.send_reply(context, connection, ClientReply::Saved { receipts, credit_bytes });
     }
 }
