@@ -16,6 +16,8 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(1);
 const FIRST_GUARANTEE_DELAY: Duration = Duration::from_millis(250);
 /// A class that asks this much later than it could have loses no share.
 const MAX_CREDIT: Duration = Duration::from_millis(16);
+/// The same for its minimum share, whose turn may have waited for the longest one of another class.
+const MAX_GUARANTEE_CREDIT: Duration = Duration::from_millis(250);
 
 /// The spare share grows by this much in each second without a queue. With one, it falls by a factor of e in the time.
 const SPARE_GROWTH_PER_SECOND: f64 = 0.25;
@@ -106,7 +108,8 @@ impl ClassShares {
         let [guaranteed_period, spare_period, maintenance_period] = self.compute_periods(now, class, airtime);
         // What a class takes beyond its minimum share is no debt.
         let guaranteed_time = &mut self.guaranteed_times[class as usize];
-        *guaranteed_time = (*guaranteed_time).clamp(earliest_time, now) + guaranteed_period;
+        *guaranteed_time =
+            (*guaranteed_time).clamp(Instant(now.0.saturating_sub(MAX_GUARANTEE_CREDIT)), now) + guaranteed_period;
         self.spare_time = self.spare_time.clamp(earliest_time, now + IDLE_TIMEOUT) + spare_period;
         self.maintenance_time = self.maintenance_time.max(now + maintenance_period);
     }
