@@ -37,6 +37,8 @@ pub enum Mutation {
     NoOverlayOnServerPage,
     /// W5: a device keeps the copies that an answer proves outdated.
     KeepOutdatedCopies,
+    /// W8: a device applies a delta to a copy that is not its base.
+    IgnoreDeltaBase,
     /// W2: a write that is in the log is applied again.
     NoDeduplication,
     /// W2: a write is applied before its predecessor.
@@ -171,6 +173,8 @@ pub enum RareState {
     ReadOvertakenByRelease,
     /// A slice of a snapshot had to wait for a fetch or for space.
     SliceRetried,
+    DeltaBaseLost,
+    FollowEnded,
     LargeAnswerRefused,
 }
 

@@ -16,6 +16,7 @@ use pallas_wire::push::{
     MAX_FOLLOWED_SPAN, PushFrame, PushedState, RecordChange,
 };
 use pallas_wire::query::{Page, Query, QueryAnswer, QueryResult, Record, RecordUpdate, Selection};
+use pallas_wire::simulation::{Mutation, RareState};
 use pallas_wire::time::Instant;
 
 use super::Client;
@@ -300,6 +301,7 @@ impl Client {
             if is_continued {
                 self.following.follows.push((follow, consumer));
             } else {
+                RareState::FollowEnded.record();
                 self.end_follow(now, storage, &follow, consumer)?;
             }
         }
@@ -332,7 +334,7 @@ impl Client {
                         .cache
                         .load_entry(storage, &RecordKey { collection: collection.clone(), id: id.clone() })?;
                     let value = entry.state.value().and_then(|value| {
-                        if BaseHash::compute(value) == base_hash {
+                        if BaseHash::compute(value) == base_hash || Mutation::IgnoreDeltaBase.is_enabled() {
                             return apply_delta(value, &delta, MAX_RECORD_BYTES).map(Into::into);
                         }
                         // A read, an own write or another subscription has brought this very state.
@@ -344,6 +346,7 @@ impl Client {
             match value {
                 Some(value) => items.push(RecordUpdate::Changed(Record { id, value, version })),
                 None => {
+                    RareState::DeltaBaseLost.record();
                     lost_ids.push(id);
                 }
             }

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use pallas_codec::entry::{RecordKey, WriteId};
+use pallas_codec::entry::{RecordKey, WriteId, WritePosition};
 use pallas_device_core::acceptor::AcceptorConfig;
 use pallas_device_core::memory_storage::MemoryStorage;
 use pallas_device_core::storage::{StorageError, Transaction};
@@ -12,13 +12,14 @@ use pallas_device_core::{Consistency, Device, Event, Input, Read, ReadId, WriteR
 use pallas_net::{Credential, DeviceNetworkOptions, Discovery, Endpoint, start_device_on_socket};
 use pallas_wire::access_point::AccessPoint;
 use pallas_wire::message::ServerMessage;
-use pallas_wire::query::Query;
+use pallas_wire::query::{Query, Selection};
 use pallas_wire::write::Change;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc};
 use tokio::time::Instant;
 
 use crate::network::{SharedNetwork, VirtualSocket, get_device_address};
+use crate::subscribers::COLLECTION;
 
 /// A transaction takes up to the first time, and one in a hundred up to the second.
 const MAX_USUAL_DELAY: Duration = Duration::from_millis(2);
@@ -37,6 +38,12 @@ pub struct DeviceNode {
     /// The index of each unfinished request in `writes` and in `reads`.
     pub pending_writes: HashMap<WriteId, usize>,
     pending_reads: HashMap<ReadId, usize>,
+    /// The id of the card of each pending write that changes one.
+    pending_cards: HashMap<WriteId, String>,
+    /// The id, position and time of each saved change of a card.
+    pub saved_cards: Vec<(String, WritePosition, Instant)>,
+    /// Each position of the device's subscription, and when it has reached that.
+    pub positions: Vec<(WritePosition, Instant)>,
     access_point: AccessPoint,
     storage: MemoryStorage,
     endpoint: Endpoint,
@@ -70,6 +77,9 @@ pub fn start_device(network: &SharedNetwork, index: usize, credential: &Credenti
         last_saved_time: None,
         pending_writes: HashMap::new(),
         pending_reads: HashMap::new(),
+        pending_cards: HashMap::new(),
+        saved_cards: Vec::new(),
+        positions: Vec::new(),
         access_point: AccessPoint::default(),
         storage,
         endpoint,
@@ -112,9 +122,17 @@ impl DeviceNode {
     }
 
     pub fn submit_write(&mut self, change: Change) {
+        let card_id = (change.key.collection == COLLECTION).then(|| change.key.id.clone());
         let request = WriteRequest { changes: vec![change], ..WriteRequest::default() };
-        self.pending_writes.insert(self.machine.submit_write(&mut self.storage, request).unwrap(), self.writes.len());
+        let write_id = self.machine.submit_write(&mut self.storage, request).unwrap();
+        self.pending_cards.extend(card_id.map(|id| (write_id, id)));
+        self.pending_writes.insert(write_id, self.writes.len());
         self.writes.push((Instant::now(), None));
+        self.request_added.notify_one();
+    }
+
+    pub fn subscribe(&mut self, selection: Selection) {
+        self.machine.set_subscription(&mut self.storage, COLLECTION, Some(selection), 0).unwrap();
         self.request_added.notify_one();
     }
 
@@ -148,6 +166,14 @@ impl DeviceNode {
         let ready = self.machine.finish_transaction(self.get_time(), &mut self.storage).unwrap();
         let output = ready.persist(&mut MemoryCommit).unwrap();
         output.events.into_iter().for_each(|event| self.record_result(event));
+        if let Some(job) = output.block_job {
+            self.machine.handle_input(self.get_time(), &mut self.storage, Input::BlockJobFinished(job.run())).unwrap();
+            self.request_added.notify_one();
+        }
+        let position = self.machine.list_subscriptions().first().and_then(|status| status.position);
+        if position > self.positions.last().map(|&(last, _)| last) {
+            self.positions.extend(position.map(|position| (position, Instant::now())));
+        }
         for (connection, message) in output.messages {
             self.endpoint.send_message(connection, message.to_outgoing());
         }
@@ -163,6 +189,8 @@ impl DeviceNode {
         let now = Some(Instant::now());
         match event {
             Event::Saved(receipt) => {
+                let card_id = self.pending_cards.remove(&receipt.write_id).filter(|_| receipt.outcome.is_effective());
+                self.saved_cards.extend(card_id.map(|id| (id, receipt.position, Instant::now())));
                 if let Some(index) = self.pending_writes.remove(&receipt.write_id) {
                     (self.writes[index].1, self.last_saved_time) = (now, now);
                 }

@@ -12,6 +12,7 @@ mod report;
 mod server;
 mod site;
 mod store;
+mod subscribers;
 #[cfg(test)]
 mod tests;
 
@@ -48,6 +49,12 @@ struct Options {
     /// A number of slow devices and their rate, such as 63:6Mbit
     #[arg(long, value_parser = parse_slow_devices)]
     slow: Vec<(usize, BitRate)>,
+    /// Number of devices that subscribe to a sixteenth of the patients
+    #[arg(long, default_value_t = 0)]
+    subscribers: usize,
+    /// They subscribe to all patients instead
+    #[arg(long)]
+    subscribe_to_all: bool,
     #[arg(long, default_value_t = 50)]
     history_mb: usize,
     /// Writes and reads a second, together, until the first period of --serve

@@ -17,13 +17,16 @@ pub struct RebuildTimes {
     pub ready: Option<Duration>,
     /// From `serving` on.
     pub drain: Option<Duration>,
+    /// When 95% of the subscribers have all writes of the drain.
+    pub current: Option<Duration>,
 }
 
 impl fmt::Display for RebuildTimes {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         let [serving, ready, drain] = [self.serving, self.ready, self.drain]
             .map(|time| time.map_or("never".into(), |time| format!("{:.1} s", time.as_secs_f64())));
-        write!(formatter, "serving {serving}, ready {ready}, drain {drain}")
+        write!(formatter, "serving {serving}, ready {ready}, drain {drain}")?;
+        self.current.map_or(Ok(()), |time| write!(formatter, ", current {:.1} s", time.as_secs_f64()))
     }
 }
 
@@ -34,6 +37,8 @@ pub struct ServiceReport {
     latencies: Vec<Duration>,
     /// The requests of any period that were answered in this one.
     answer_count: usize,
+    /// Those of the subscribers, like `latencies`.
+    lags: Vec<Duration>,
     counters: LinkCounters,
 }
 
@@ -47,11 +52,18 @@ impl ServiceReport {
         let mut latencies = Vec::from_iter(started.map(|&(time, end)| end.map_or(Duration::MAX, |end| end - time)));
         latencies.sort_unstable();
         let answers = requests.iter().filter_map(|&(_, time)| time).filter(|time| (start..end).contains(time));
-        Self { duration: end - start, latencies, answer_count: answers.count(), counters }
+        Self {
+            duration: end - start,
+            latencies,
+            answer_count: answers.count(),
+            lags: site.list_lags(start..end),
+            counters,
+        }
     }
 
+    #[cfg(test)]
     pub fn get_latency(&self, quantile: f64) -> Duration {
-        self.latencies.get((quantile * self.latencies.len() as f64) as usize).copied().unwrap_or(Duration::MAX)
+        get_quantile(&self.latencies, quantile)
     }
 
     pub fn get_answers_per_second(&self) -> f64 {
@@ -61,10 +73,7 @@ impl ServiceReport {
 
 impl fmt::Display for ServiceReport {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        let [median, tail] = [0.5, 0.99].map(|quantile| match self.get_latency(quantile) {
-            Duration::MAX => "never".into(),
-            latency => format!("{} ms", latency.as_millis()),
-        });
+        let [median, tail] = format_quantiles(&self.latencies);
         write!(
             formatter,
             "{:.0} answers/s, p50 {median}, p99 {tail}, {} unanswered, {:.1} accesses each, {}",
@@ -72,8 +81,28 @@ impl fmt::Display for ServiceReport {
             self.latencies.iter().filter(|&&latency| latency == Duration::MAX).count(),
             self.counters.channel_accesses as f64 / self.answer_count as f64,
             describe_channel(self.counters, self.duration),
-        )
+        )?;
+        let megabytes = (self.counters.uplink_bytes + self.counters.downlink_bytes) as f64 / 1e6;
+        write!(formatter, ", {megabytes:.2} MB")?;
+        let [median, tail] = format_quantiles(&self.lags);
+        if self.lags.is_empty() {
+            Ok(())
+        } else {
+            write!(formatter, "; {} changes, lag p50 {median}, p99 {tail}", self.lags.len())
+        }
     }
+}
+
+fn get_quantile(sorted: &[Duration], quantile: f64) -> Duration {
+    sorted.get((quantile * sorted.len() as f64) as usize).copied().unwrap_or(Duration::MAX)
+}
+
+/// Returns the median and the 99th percentile.
+fn format_quantiles(sorted: &[Duration]) -> [String; 2] {
+    [0.5, 0.99].map(|quantile| match get_quantile(sorted, quantile) {
+        Duration::MAX => "never".into(),
+        duration => format!("{} ms", duration.as_millis()),
+    })
 }
 
 fn describe_channel(counters: LinkCounters, duration: Duration) -> String {

@@ -20,6 +20,7 @@ use crate::load::{ReadTargets, draw_exponential, generate_load};
 use crate::network::{Network, SharedNetwork, get_device_address, get_server_address};
 use crate::report::RebuildTimes;
 use crate::server::{SharedServer, import_history, start_server};
+use crate::subscribers::start_subscriptions;
 use crate::{Options, wait_until};
 
 const REFERENCE_SCENARIO: &str = include_str!("../../../../scenarios/reference.toml");
@@ -60,6 +61,7 @@ impl Site {
         }));
         wait_until(|| primary.lock().machine.list_holders().len() == devices.len()).await;
         import_history(&primary, options.history_mb * 1_000_000).await;
+        start_subscriptions(&options, &devices).await;
         network.lock().unreachable.extend((options.devices..devices.len()).map(get_device_address));
         // The server replaces its absent voters.
         sleep(Duration::from_secs(30)).await;
@@ -148,6 +150,8 @@ impl Site {
                 if !self.options.skip_drain {
                     wait_until(|| self.iter_devices_in_range().all(is_drained)).await;
                     times.drain = Some(serving_time.elapsed());
+                    self.wait_for_subscribers().await;
+                    times.current = (self.options.subscribers > 0).then(|| start_time.elapsed());
                 }
             }
         );

@@ -36,6 +36,9 @@ impl LogIndex {
                 *self = Self::default();
                 return run_store_effect(log, effect).expect("the tail follows the sealed entries");
             }
+            StoreEffect::BuildFrames(_) | StoreEffect::Snapshot(_) => {
+                return run_store_effect(log, effect).expect("a log in memory answers every read");
+            }
             StoreEffect::Apply { writes, .. } => {
                 let changes = writes.iter().flat_map(|admitted| &admitted.write.changes);
                 let mut entries = select_entries(changes.flat_map(|change| find_entries(&change.key)).collect());
