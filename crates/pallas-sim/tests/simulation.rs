@@ -43,7 +43,6 @@ fn the_seeds_of_former_wrong_answers_have_no_violation() {
 }
 
 #[test]
-#[should_panic(expected = "fails within a complete subscription")]
 fn a_subscribed_record_with_an_own_saved_edit_is_readable_offline() {
     assert_eq!(pallas_sim::campaign::run_answers_seed(7_700_111_586, Options::default()).violations, [].into());
 }

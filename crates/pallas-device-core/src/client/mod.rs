@@ -27,6 +27,7 @@ mod site_space;
 mod snapshots;
 mod subscriber;
 mod subscription_reads;
+mod unexplained_edits;
 mod uploads;
 mod view;
 mod writes;
@@ -60,6 +61,7 @@ use self::reads::Reads;
 use self::release::WriteRelease;
 use self::snapshots::Snapshots;
 use self::subscription_reads::SubscriptionRead;
+use self::unexplained_edits::HeldReceipts;
 pub use self::uploads::PendingUpload;
 use super::cache::{Cache, FirstReads};
 use super::idempotency::IdempotencyKeys;
@@ -97,6 +99,7 @@ pub struct Client {
     held_attachments: HeldAttachments,
     subscription_reads: Vec<SubscriptionRead>,
     following: Following,
+    held_receipts: HeldReceipts,
     pub(crate) ages: SubscriptionAges,
     progress: UploadProgress,
     /// The first index of the outbox when the last write was refused for lack of space.
@@ -147,6 +150,7 @@ impl Client {
             held_attachments: HeldAttachments::load(storage)?,
             subscription_reads: Vec::new(),
             following: Following::default(),
+            held_receipts: HeldReceipts::default(),
             ages: SubscriptionAges::load(storage)?,
             events: VecDeque::new(),
             next_deadline: None,
@@ -205,7 +209,7 @@ impl Client {
         self.release = None;
         self.abandon_reads(storage)?;
         self.subscriptions.end_session();
-        self.following = Following::default();
+        (self.following, self.held_receipts) = Default::default();
         let Some(epoch) = epoch else { return Ok(()) };
         // A forced recovery may have dropped writes that the cache includes, and reuses their positions.
         if self.outbox.set_generation(storage, epoch)? {
@@ -227,6 +231,7 @@ impl Client {
         storage: &mut dyn Storage,
         reply: ClientReply,
     ) -> Result<(), StorageError> {
+        let Some(reply) = self.hold_receipts(storage, reply)? else { return Ok(()) };
         self.apply_reply(now, storage, reply)?;
         let saved_position = self.get_saved_position();
         if saved_position.0 > 0 || self.get_site_state() == Some(SiteState::Serving) {

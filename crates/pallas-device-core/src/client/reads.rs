@@ -46,6 +46,8 @@ pub(super) enum Purpose {
     Fetch(ReadId),
     Subscription,
     Erasures,
+    /// Gets a record that the held receipts wait for.
+    Receipts,
 }
 
 impl Reads {
@@ -106,7 +108,7 @@ impl Client {
         let read_id = self.reads.allocate_id();
         let allow_stale = match purpose {
             Purpose::App(id) | Purpose::Fetch(id) => self.app_reads[&id].allows_stale(),
-            Purpose::Subscription | Purpose::Erasures => false,
+            Purpose::Subscription | Purpose::Erasures | Purpose::Receipts => false,
         };
         if self.session.is_some() {
             let (query, producers) = (query.clone(), self.outbox.list_unreleased_producers());
@@ -149,6 +151,7 @@ impl Client {
         match (sent.purpose, ClientError::split_storage_error(observation)?) {
             (Purpose::Erasures, Ok(Some(observation))) => self.apply_erasures(storage, observation),
             (Purpose::Erasures, _) => Ok(()),
+            (Purpose::Receipts, observation) => self.finish_receipt_fetch(now, storage, observation.ok().flatten()),
             (Purpose::Subscription, observation) => {
                 self.handle_subscription_answer(now, storage, sent_id, &sent.query, observation).map(drop)
             }
@@ -190,6 +193,7 @@ impl Client {
         // A page fetches its outdated records one by one, because a large one could be overtaken every time.
         let is_app_page = matches!(sent.purpose, Purpose::App(_)) && observation.evidence.is_some();
         if !self.can_overlay(&sent.query, &observation)
+            || self.precedes_saved_edit(storage, &observation)?
             || !(is_app_page || self.find_overtaken_keys(storage, &observation)?.is_empty())
         {
             return Ok(None);

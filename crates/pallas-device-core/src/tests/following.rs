@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use pallas_codec::entry::Operation::{Patch, Put};
+use pallas_codec::entry::Operation::{Delete, Patch, Put};
 use pallas_codec::entry::WritePosition;
 use pallas_wire::client_message::{ClientReply, ClientRequest, ReadRefusal};
 use pallas_wire::compatibility::Release;
 use pallas_wire::query::{ChangeFilter, Query};
-use serde_json::json;
+use serde_json::{Value, json};
 
 use super::fixture::{Fixture, create_change};
 use super::subscriptions::{list_records, subscribe_to_prefix};
@@ -168,4 +168,30 @@ fn the_age_under_a_server_of_0_4_grows_only_without_that_server() {
     fixture.disconnect();
     fixture.advance_time(Duration::from_secs(7));
     assert_eq!(get_age_seconds(&mut fixture, 0), Some(7));
+}
+
+#[test]
+fn a_frame_with_a_deletion_that_an_own_saved_edit_refutes_leaves_the_record_readable() {
+    let mut fixture = create_subscriber(Release::CURRENT);
+    fixture.server.save_change(create_change("a", Delete, Value::Null));
+    let frame = fixture.take_replies().pop().unwrap();
+    save_card(&mut fixture, "a", 2);
+    fixture.submit_write("a", Patch, json!({"weight": 3}));
+    fixture.run_round_trip();
+    fixture.deliver_reply(frame);
+    fixture.restart();
+    assert_eq!(fixture.read_record("a"), Ok(json!({"notes": NOTES, "weight": 3})));
+}
+
+#[test]
+fn a_refused_fetch_does_not_hold_a_receipt() {
+    let mut fixture = create_subscriber(Release::CURRENT);
+    fixture.server.delays_frames = true;
+    save_card(&mut fixture, "c", 1);
+    fixture.submit_write("c", Patch, json!({"weight": 2}));
+    fixture.run_round_trip();
+    let [ClientRequest::Read(fetch)] = &fixture.take_requests()[..] else { panic!("expected a fetch") };
+    assert_eq!(fixture.client.get_status().pending_write_count, 1);
+    fixture.deliver_reply(ClientReply::Read { read_id: fetch.read_id, result: Err(ReadRefusal::Overloaded) });
+    assert_eq!(fixture.client.get_status().pending_write_count, 0);
 }

@@ -337,13 +337,16 @@ fn a_record_that_an_own_saved_patch_applied_to_is_not_missing() {
         fixture.server.delays_frames = true;
         fixture.server.save_change(create_change("a", Put, json!({})));
         fixture.submit_write("a", Patch, json!({"weight": 50}));
-        fixture.run_round_trip();
+        while fixture.client.get_status().pending_write_count > 0 {
+            fixture.run_round_trip();
+        }
         if is_sealed {
             fixture.announce_seal();
             fixture.take_requests();
         }
         fixture.restart();
-        assert_eq!(fixture.read_record("a"), Err(ClientError::Offline), "{is_subscribed} {is_sealed}");
+        let expected = if is_subscribed { Ok(json!({"weight": 50})) } else { Err(ClientError::Offline) };
+        assert_eq!(fixture.read_record("a"), expected, "{is_subscribed} {is_sealed}");
     }
 }
 
