@@ -91,11 +91,7 @@ pub enum HolderResponse {
         free_bytes: u64,
     },
     Padding(Bytes),
-    /// A [`HolderRequest::ComputeDigests`] has arrived, which ends its turn.
-    DigestsStarted {
-        request_id: u64,
-    },
-    /// For each group of that request, the digest of the intact fragments.
+    /// For each group of a [`HolderRequest::ComputeDigests`], the digest of the intact fragments.
     Digests {
         request_id: u64,
         digests: Vec<[u8; 8]>,
@@ -120,7 +116,7 @@ impl HolderResponse {
     pub fn priority(&self) -> Priority {
         match self {
             Self::Capacity { .. } | Self::Stored { .. } | Self::Deleted { .. } => Priority::Write,
-            Self::DigestsStarted { .. } | Self::Digests { .. } => Priority::Write,
+            Self::Digests { .. } => Priority::Write,
             Self::Data { .. } => Priority::Cancellable,
             Self::Padding(_) => Priority::Granted,
             Self::Inventory { .. } => Priority::Bulk,
@@ -133,7 +129,7 @@ impl HolderResponse {
             | Self::Stored { free_bytes, .. }
             | Self::Deleted { free_bytes }
             | Self::Inventory { free_bytes, .. } => Some(free_bytes),
-            Self::Data { .. } | Self::Padding(_) | Self::DigestsStarted { .. } | Self::Digests { .. } => None,
+            Self::Data { .. } | Self::Padding(_) | Self::Digests { .. } => None,
         }
     }
 }

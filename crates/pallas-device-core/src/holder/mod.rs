@@ -62,9 +62,9 @@ pub fn handle_request(storage: &mut dyn Storage, request: HolderRequest) -> Resu
         // The driver has passed it to the transport.
         HolderRequest::CancelReads => return Ok(Vec::new()),
         // The caller runs a `DigestJob`.
-        HolderRequest::ComputeDigests { request_id, .. } => {
+        HolderRequest::ComputeDigests { .. } => {
             storage.evict_cached_pages();
-            HolderResponse::DigestsStarted { request_id }
+            return Ok(Vec::new());
         }
         HolderRequest::Pad { length } => HolderResponse::Padding(vec![0; length.into()].into()),
     };

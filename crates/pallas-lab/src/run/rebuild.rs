@@ -171,6 +171,9 @@ impl Rebuild {
             self.measure_cpu_time().await;
         };
         tokio::join!(self.measure_drain(load, serving_since), measure_readiness, self.measure_search(load, preload));
+        if self.report.lock().time_to_complete_copy_s.is_none() {
+            load.latencies.lock().begin_phase(load.site.get_live_time(), "drained, with a partial copy");
+        }
         read_own_writes(load);
         let attachments = preload.attachments.list_attachments();
         if !attachments.is_empty() {

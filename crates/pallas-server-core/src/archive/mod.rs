@@ -284,9 +284,9 @@ impl Archive {
         presence.set_offline(now, holder);
         self.state.is_readiness_outdated = true;
         self.state.fetcher.on_offline(holder);
-        self.handle_input(now, presence, link, |context, phase| match phase {
+        self.handle_input(now, presence, link, |_, phase| match phase {
             Phase::Serving(maintenance) => maintenance.on_offline(holder),
-            Phase::Restoring(restore) => restore.verifier.on_offline(context, holder),
+            Phase::Restoring(restore) => restore.verifier.on_offline(now, holder),
             _ => {}
         });
     }
@@ -351,7 +351,7 @@ impl Archive {
                     context.presence.set_charging(holder, is_charging);
                 }
                 (Phase::Serving(maintenance), response) => maintenance.on_response(context, holder, response),
-                (Phase::Restoring(restore), response) => restore.verifier.on_response(context, holder, &response),
+                (Phase::Restoring(restore), response) => restore.verifier.on_response(now, holder, &response),
                 _ => {}
             }
         });

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use pallas_codec::hash::Hash;
 
 /// After this time the reader is told that the attachment is being restored. Its holders are probably absent.
-const TIMEOUT: Duration = Duration::from_secs(5);
+const TIMEOUT: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 struct PendingRead {

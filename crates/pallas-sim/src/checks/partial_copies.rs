@@ -4,9 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use pallas_codec::hash::Hash;
 use pallas_server_core::archive::Manifest;
-use pallas_wire::holder_message::HolderResponse;
 use pallas_wire::ids::Epoch;
-use pallas_wire::message::{DeviceBody, DeviceMessage};
 use pallas_wire::stripe::{FragmentId, HolderId};
 
 use super::{FAULT_BOUND, Holder};
@@ -20,15 +18,11 @@ pub(crate) struct PartialCopyMonitor {
 }
 
 impl PartialCopyMonitor {
-    /// Observes a message as it leaves `device`.
-    pub fn observe_device_message(&mut self, device: Holder<'_>, message: &DeviceMessage) {
-        if let DeviceMessage::Fenced { epoch, body: DeviceBody::Holder(HolderResponse::DigestsStarted { .. }) } =
-            message
-        {
-            let ids = device.storage.list_fragments().into_iter().map(|(id, _)| id);
-            let intact = ids.filter(|&id| device.storage.has_fragment(id)).map(|id| (device.id, id));
-            self.intact_fragments.entry(*epoch).or_default().extend(intact);
-        }
+    /// Records that `device` has received a request of `epoch` for digests.
+    pub fn record_request(&mut self, device: Holder<'_>, epoch: Epoch) {
+        let ids = device.storage.list_fragments().into_iter().map(|(id, _)| id);
+        let intact = ids.filter(|&id| device.storage.has_fragment(id)).map(|id| (device.id, id));
+        self.intact_fragments.entry(epoch).or_default().extend(intact);
     }
 
     /// Requires that each stripe for which `has_file` is false really had a margin of 2f on the holders that `epoch` asked.

@@ -9,6 +9,7 @@ use pallas_wire::time::Instant;
 
 use crate::archive::context::Context;
 use crate::archive::manifest::Manifest;
+use crate::archive::placement::get_holder_group;
 use crate::membership::presence::DeviceRecord;
 
 pub(super) const SLICE_INTERVAL: Duration = Duration::from_millis(100);
@@ -40,7 +41,8 @@ impl Rank {
 #[derive(Default)]
 pub(super) struct CopyQueue {
     stripes: BTreeMap<usize, (Hash, Rank)>,
-    order: BTreeSet<(Rank, usize)>,
+    /// Stripes of one rank are ordered by their holder group, so that a holder has fragments of many consecutive ones.
+    order: BTreeSet<(Rank, u8, usize)>,
     /// Where the running pass over `stripes` continues.
     next_measured_index: usize,
     next_slice_at: Instant,
@@ -48,10 +50,9 @@ pub(super) struct CopyQueue {
 
 impl CopyQueue {
     pub fn insert_stripe(&mut self, index: usize, hash: Hash, rank: Rank) {
-        if let Some((_, previous_rank)) = self.stripes.insert(index, (hash, rank)) {
-            self.order.remove(&(previous_rank, index));
-        }
-        self.order.insert((rank, index));
+        self.take_stripe(index);
+        self.stripes.insert(index, (hash, rank));
+        self.order.insert((rank, get_holder_group(hash), index));
     }
 
     pub fn count_stripes(&self) -> usize {
@@ -63,11 +64,13 @@ impl CopyQueue {
     }
 
     pub fn get_first_stripe(&self) -> Option<(usize, Hash, Rank)> {
-        self.order.first().map(|&(rank, index)| (index, self.stripes[&index].0, rank))
+        self.order.first().map(|&(rank, _, index)| (index, self.stripes[&index].0, rank))
     }
 
     pub fn take_stripe(&mut self, index: usize) -> Option<(Hash, Rank)> {
-        self.stripes.remove(&index).inspect(|&(_, rank)| _ = self.order.remove(&(rank, index)))
+        self.stripes
+            .remove(&index)
+            .inspect(|&(hash, rank)| _ = self.order.remove(&(rank, get_holder_group(hash), index)))
     }
 
     /// Measures the next stripes again, because holders come and go. Removes and returns those that are no longer listed.

@@ -282,7 +282,7 @@ impl Maintenance {
             }
             HolderResponse::Deleted { .. } => self.garbage.on_deleted(holder),
             HolderResponse::Capacity { .. } | HolderResponse::Padding(_) => {}
-            HolderResponse::DigestsStarted { .. } | HolderResponse::Digests { .. } => {}
+            HolderResponse::Digests { .. } => {}
         }
     }
 

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use pallas_codec::hash::Hash;
 use pallas_wire::quorum::{FAULT_BOUND, GENESIS_VOTER_COUNT};
 use pallas_wire::stripe::{FragmentLocation, HolderId, Stripe};
 use rustc_hash::FxHashMap;
@@ -22,9 +23,9 @@ const MAX_COLOCATED_COUNT: usize = 36;
 const BALANCING_FILL_PERCENT: u64 = 50;
 const FILL_STEP_PERCENT: u64 = 5;
 
-/// Returns the index of the group that holds `stripe`. Groups with adjacent indexes share most of their devices.
-pub fn get_holder_group(stripe: &Stripe) -> u8 {
-    stripe.hash().0[0] % HOLDER_GROUP_COUNT
+/// Returns the index of the group that holds the stripe `hash`. Groups with adjacent indexes share most of their devices.
+pub fn get_holder_group(hash: Hash) -> u8 {
+    hash.0[0] % HOLDER_GROUP_COUNT
 }
 
 /// How many holders a plan gives a stripe.
@@ -366,7 +367,7 @@ impl Planner {
             counts[index] += 1;
         }
         // A holder group is the run of the ring that starts at the group's offset.
-        let ring_start = u64::MAX / u64::from(HOLDER_GROUP_COUNT) * u64::from(get_holder_group(stripe));
+        let ring_start = u64::MAX / u64::from(HOLDER_GROUP_COUNT) * u64::from(get_holder_group(stripe.hash()));
         let mut candidates: Vec<usize> = (0..self.devices.len()).collect();
         candidates.retain(|&index| self.devices[index].is_online && !excluded.contains(&self.devices[index].holder));
         candidates.sort_by_cached_key(|&index| {

@@ -314,7 +314,7 @@ impl StripeFetcher {
         }
         self.queued.make_contiguous().sort_by_cached_key(|transfer| {
             let spare_count = transfer.count_online_sources(context.presence).saturating_sub(transfer.required_count());
-            (transfer.priority, spare_count.min(SCARCE_SOURCE_COUNT), get_holder_group(&transfer.stripe))
+            (transfer.priority, spare_count.min(SCARCE_SOURCE_COUNT), get_holder_group(transfer.stripe.hash()))
         });
         (self.needs_sort, self.next_sort_at) = (false, context.now + SORT_INTERVAL);
     }

@@ -21,8 +21,8 @@ pub(in crate::archive) enum FetchReason {
 impl FetchReason {
     pub(super) fn get_link_class(self) -> Class {
         match self {
-            Self::Rebuild => Class::Interactive,
-            Self::Read | Self::Copy => Class::Attachment,
+            Self::Rebuild | Self::Read => Class::Interactive,
+            Self::Copy => Class::Attachment,
             Self::Repair | Self::Salvage | Self::Drill | Self::Prefetch => Class::Maintenance,
         }
     }

@@ -86,8 +86,12 @@ impl StripeFetcher {
             let Some(grant) = context.poll_grant(transfer) else { return false };
             let max_bytes = if context.link.costs.is_probably_slow(holder) { SHORT_SAMPLE_BYTES } else { max_bytes };
             turns.next_sender.take_if(|(other, _)| *other == holder);
-            let ranges =
-                self.take_ranges(context, holder, self.choose_turn_bytes(holder, grant.max_bytes.min(max_bytes)));
+            let ranges = self.take_ranges(
+                context,
+                holder,
+                class,
+                self.choose_turn_bytes(holder, grant.max_bytes.min(max_bytes)),
+            );
             if !ranges.is_empty() {
                 turns.probe_count = if is_measured(context, holder) { 0 } else { turns.probe_count + 1 };
                 self.requests.start_turn(context, holder, grant, ranges);
@@ -97,14 +101,15 @@ impl StripeFetcher {
         !is_selection_new
     }
 
-    /// Returns the class of the most urgent stripe that `holder` can send. The less urgent ones fill its turn.
+    /// Returns the class of the most urgent stripe that `holder` can send.
     fn find_link_class(&self, holder: HolderId) -> Class {
         let first = self.open.iter().find(|open| open.transfer.sum_unrequested_bytes(holder) > 0).or(self.open.last());
         first.map_or(Class::Maintenance, |open| open.transfer.priority.reason.get_link_class())
     }
 
-    /// Takes about `max_bytes` of the fragments of `holder`, in the order of the open stripes.
-    fn take_ranges(&mut self, context: &Context, holder: HolderId, max_bytes: u64) -> Vec<FragmentRange> {
+    /// Takes about `max_bytes` of the fragments of `holder`, in the order of the open stripes. Less urgent stripes fill a
+    /// turn of `class`, unless a read or a rebuild waits for the turns that follow.
+    fn take_ranges(&mut self, context: &Context, holder: HolderId, class: Class, max_bytes: u64) -> Vec<FragmentRange> {
         // Several messages show the progress of a turn.
         let max_range_bytes = (max_bytes / MIN_MESSAGES_PER_TURN)
             .max(LONG_SAMPLE_BYTES)
@@ -119,6 +124,9 @@ impl StripeFetcher {
         let first_index = first_index.unwrap_or(0);
         for index in (first_index..self.open.len()).chain(0..first_index) {
             let transfer = &mut self.open[index].transfer;
+            if class == Class::Interactive && transfer.priority.reason.get_link_class() > class {
+                continue;
+            }
             while transfer.sum_unrequested_bytes(holder) > 0
                 && let Some(location) = transfer
                     .list_candidates(context, &self.requests)

@@ -127,19 +127,17 @@ fn an_attachment_without_an_intact_fragment_blocks_the_rebuild() {
 fn a_pull_of_attachments_ends_once_further_holders_verify_them() {
     let mut site = start_site();
     site.disconnect(4..DEVICE_COUNT);
-    let record_bytes = site.get_status().stored_bytes - site.manifest().sum_attachment_bytes(&site.manifest().segments);
-    site.start_server(MemoryFiles::default());
-    site.run_until(|site| site.get_status().restore.is_some_and(|restore| restore.verified_bytes > record_bytes));
-    site.disconnect(0..4);
-    site.run_for(MINUTE);
-    assert!(!site.archive.is_restored());
-    // The holders answer digests, but their reads are useless.
+    let (attachments, mut files) = (list_attachments(&site), site.live.files.clone());
+    files.stripes.retain(|hash, _| !attachments.contains(hash));
+    // The holders compute digests, but no pull from them succeeds.
     site.devices.iter_mut().for_each(|device| device.behavior = Behavior::Corrupting);
+    site.start_server(files);
+    site.run_until(|site| site.archive.is_restore_blocked());
 
-    site.connect(0..DEVICE_COUNT);
+    site.connect(4..DEVICE_COUNT);
 
     site.finish_restore();
-    assert!(!site.archive.has_all_stripes());
+    assert_eq!(list_local_attachments(&site), []);
 }
 
 #[test]

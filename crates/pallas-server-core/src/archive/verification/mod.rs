@@ -23,15 +23,20 @@ pub(super) use self::estimate::VerificationEstimate;
 use self::page::{PageVerification, ShareState};
 use super::context::Context;
 use super::manifest::{HolderDigests, Manifest};
-use crate::link::{Class, Flow, Grant, Transfer, TurnId};
+use crate::link::{Class, Flow, MESSAGE_ACCESS_AIRTIME};
 use crate::membership::presence::{DeviceRecord, Presence};
 
 /// An evaluation reads every unfinished page, so the responses of this period share one.
 const EVALUATION_DELAY: Duration = Duration::from_millis(100);
-/// A request ends with the page that brings its fragments to this size.
+/// A request ends with the page that brings its fragments to the first size, or itself to the second.
 const MAX_REQUEST_FRAGMENT_BYTES: u64 = 32 << 20;
+const MAX_REQUEST_BYTES: u64 = 12 << 10;
+/// Requests are too short for turns, which would leave the link idle between them. They take this share of its time.
+const LINK_SHARE: f64 = 0.7;
+/// A timer that is this late delays no request.
+const MAX_PACING_CREDIT: Duration = Duration::from_millis(10);
 /// A response is late after this time, plus that of reading its fragments at the rate of a cheap phone's flash.
-const RESPONSE_DELAY: Duration = Duration::from_secs(1);
+const RESPONSE_DELAY: Duration = Duration::from_millis(1_500);
 const FLASH_BYTES_PER_SECOND: f64 = 30e6;
 /// After this multiple of that time, the stripes that depend on the response are pulled.
 const TIMEOUT_MULTIPLE: u32 = 5;
@@ -47,8 +52,6 @@ enum Lateness {
 struct DigestRequest {
     request_id: u64,
     page_indexes: Vec<usize>,
-    /// `None` once the request has arrived, or has missed the deadline of its turn.
-    turn: Option<TurnId>,
     sent_at: Instant,
     expected_duration: Duration,
     lateness: Lateness,
@@ -66,6 +69,7 @@ pub(super) struct InPlaceVerifier {
     /// Those of them that may get a request before the next evaluation, the next one last.
     idle_holders: Vec<HolderId>,
     requests: BTreeMap<HolderId, DigestRequest>,
+    next_request_at: Instant,
     /// `None` while nothing has changed since the last evaluation.
     next_evaluation_at: Option<Instant>,
     /// Whether [`Self::take_unverifiable_stripes`] has not seen the last evaluation.
@@ -98,33 +102,24 @@ impl InPlaceVerifier {
         self.next_evaluation_at = self.next_evaluation_at.map(|time| time.max(now + Duration::from_millis(1)));
     }
 
-    pub fn on_offline(&mut self, context: &mut Context, holder: HolderId) {
+    pub fn on_offline(&mut self, now: Instant, holder: HolderId) {
         self.usable_holders.remove(&holder);
         self.idle_holders.retain(|&idle| idle != holder);
         if let Some(request) = self.requests.remove(&holder) {
-            request.turn.into_iter().for_each(|turn| context.link.scheduler.cancel_turn(context.now, turn));
             self.record_digests(holder, &request.page_indexes, std::iter::repeat(None));
         }
-        self.schedule_evaluation(context.now);
+        self.schedule_evaluation(now);
     }
 
     /// Ignores a `response` to any other request.
-    pub fn on_response(&mut self, context: &mut Context, holder: HolderId, response: &HolderResponse) {
-        let (HolderResponse::DigestsStarted { request_id } | HolderResponse::Digests { request_id, .. }) = response
-        else {
-            return;
-        };
-        let Some(request) = self.requests.get_mut(&holder).filter(|request| request.request_id == *request_id) else {
-            return;
-        };
-        request.turn.take().into_iter().for_each(|turn| context.link.scheduler.finish_turn(context.now, turn));
-        if let HolderResponse::Digests { digests, .. } = response
-            && let Some(request) = self.requests.remove(&holder)
-        {
+    pub fn on_response(&mut self, now: Instant, holder: HolderId, response: &HolderResponse) {
+        let HolderResponse::Digests { request_id, digests } = response else { return };
+        let answered = self.requests.extract_if(holder..=holder, |_, request| request.request_id == *request_id).next();
+        if let Some((_, request)) = answered {
             // No listed share has the digest 0, so one that the response lacks does not match.
             let digests = digests.iter().copied().map(u64::from_le_bytes).chain(std::iter::repeat(0));
             self.record_digests(holder, &request.page_indexes, digests.map(Some));
-            self.schedule_evaluation(context.now);
+            self.schedule_evaluation(now);
         }
     }
 
@@ -140,10 +135,13 @@ impl InPlaceVerifier {
         let verified = if is_due { self.evaluate_pages(context, is_local) } else { Vec::new() };
         while let Some(&holder) = self.idle_holders.last() {
             if self.pages.values().any(|page| page.needs_holder(holder)) {
-                // The request is the bulk of the exchange, and travels to the holder like a fragment.
-                let transfer = Transfer::new(Flow::Placement, Class::Interactive, holder);
-                let Some(grant) = context.poll_grant(transfer) else { break };
-                self.send_request(context, manifest, holder, grant);
+                if !context.is_due(self.next_request_at) {
+                    break;
+                } else if let Err(time) = context.link.poll_message(context.now, Class::Interactive, Flow::Placement) {
+                    context.schedule_timer(time);
+                    break;
+                }
+                self.send_request(context, manifest, holder);
             }
             self.idle_holders.pop();
         }
@@ -183,10 +181,6 @@ impl InPlaceVerifier {
 
     fn check_deadlines(&mut self, context: &mut Context) {
         for request in self.requests.values_mut() {
-            if let Some(turn) = request.turn.take_if(|turn| context.is_due(context.link.scheduler.get_deadline(*turn)))
-            {
-                context.link.scheduler.cancel_turn(context.now, turn);
-            }
             let lateness = if !context.is_due(request.sent_at + request.expected_duration) {
                 Lateness::OnTime
             } else if !context.is_due(request.sent_at + request.expected_duration * TIMEOUT_MULTIPLE) {
@@ -219,7 +213,7 @@ impl InPlaceVerifier {
         verified
     }
 
-    fn send_request(&mut self, context: &mut Context, manifest: &Manifest, holder: HolderId, grant: Grant) {
+    fn send_request(&mut self, context: &mut Context, manifest: &Manifest, holder: HolderId) {
         let (mut page_indexes, mut groups, mut message_bytes, mut fragment_bytes) = (Vec::new(), Vec::new(), 0, 0);
         for (&index, page) in self.pages.iter_mut().filter(|(_, page)| page.needs_holder(holder)) {
             let (prefixes, byte_count) = page.request_share(manifest, holder);
@@ -227,19 +221,24 @@ impl InPlaceVerifier {
             fragment_bytes += byte_count;
             page_indexes.push(index);
             groups.push(prefixes);
-            if message_bytes >= grant.max_bytes || fragment_bytes >= MAX_REQUEST_FRAGMENT_BYTES {
+            if message_bytes >= MAX_REQUEST_BYTES || fragment_bytes >= MAX_REQUEST_FRAGMENT_BYTES {
                 break;
             }
         }
         let (request_id, sent_at) = (context.allocate_request_id(), context.now);
-        let turn = context.link.start_turn(sent_at, grant, message_bytes);
+        context.link.charge_message(sent_at, Class::Interactive, holder, message_bytes);
+        tracing::debug!(%holder, message_bytes, fragment_bytes, "requested digests");
         let expected_duration =
             RESPONSE_DELAY + Duration::from_secs_f64(fragment_bytes as f64 / FLASH_BYTES_PER_SECOND);
-        context.schedule_timer(context.link.scheduler.get_deadline(turn).min(sent_at + expected_duration));
+        context.schedule_timer(sent_at + expected_duration);
         context.send_request(holder, HolderRequest::ComputeDigests { request_id, groups });
-        let (turn, lateness) = (Some(turn), Lateness::OnTime);
-        self.requests
-            .insert(holder, DigestRequest { request_id, page_indexes, turn, sent_at, expected_duration, lateness });
+        let lateness = Lateness::OnTime;
+        self.requests.insert(holder, DigestRequest { request_id, page_indexes, sent_at, expected_duration, lateness });
+        // The response needs the channel too.
+        let airtime =
+            context.link.costs.get_rounded_cost(holder).get_airtime(message_bytes) + 2 * MESSAGE_ACCESS_AIRTIME;
+        let earliest_time = Instant(sent_at.0.saturating_sub(MAX_PACING_CREDIT));
+        self.next_request_at = self.next_request_at.max(earliest_time) + airtime.div_f64(LINK_SHARE);
     }
 }
 

@@ -216,7 +216,11 @@ impl World {
     }
 
     pub(super) fn pass_device_input(&mut self, index: usize, input: Input) {
+        let digest_epoch = find_digest_epoch(&input);
         self.run_transaction(index, |process, now, storage| process.machine.handle_input(now, storage, input));
+        if let Some(epoch) = digest_epoch {
+            self.monitor.partial_copies.record_request(self.devices[index].as_holder(), epoch);
+        }
         self.release_outputs(index);
     }
 
@@ -321,7 +325,6 @@ impl World {
         {
             self.monitor.register.check_accepted_value(&mut self.environment, value);
         }
-        self.monitor.partial_copies.observe_device_message(self.devices[index].as_holder(), message);
         let previous_root = self.monitor.get_committed_root();
         self.monitor.observe_device_message(&mut self.environment, self.devices[index].member, message);
         if self.monitor.get_committed_root() != previous_root {
@@ -332,4 +335,13 @@ impl World {
         }
         self.send_message(connection, Side::Server, message.encode());
     }
+}
+
+/// Returns the epoch of a request for digests.
+fn find_digest_epoch(input: &Input) -> Option<pallas_wire::ids::Epoch> {
+    use pallas_wire::holder_message::HolderRequest;
+    use pallas_wire::message::{ServerBody, ServerMessage};
+
+    let Input::Message { message: ServerMessage::Fenced { epoch, body }, .. } = input else { return None };
+    matches!(body, ServerBody::Holder(HolderRequest::ComputeDigests { .. })).then_some(*epoch)
 }
