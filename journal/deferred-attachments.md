@@ -12,6 +12,7 @@ Large values of ordinary records are never deferred, because a patch or an index
 
 ## A faster copy: not adopted
 
+This attempt preceded the shares of the link's classes; [verification-in-place.md](verification-in-place.md) has the present copy.
 The rest is pulled in background turns, which get a fourteenth of a busy link and a quarter of an idle one. `experiments/copy-share` gives the copy
 foreground turns, paced to the share that the request rate leaves, and hands the fetcher 1,024 stripes at once instead of 16.
 Each row is one run in virtual time with 420 devices. Both columns have the larger batches, and the uplink includes the requests.

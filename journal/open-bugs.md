@@ -30,8 +30,7 @@ these by reading or saw them once, and none has a test.
 - `revoke NAME` misses a former invitation under another name if the device was invited again before 0.4, or has a credential from `credential issue`.
 - A history that a release before 0.4 imported in three or more chunks can make a replaced attachment look old.
 - If a site is too full for the origins of a restored tail, and its server dies after the first seal, that tail keeps its wrong outcomes.
-- With `--defer-attachments`, a rebuild frees an older copy before the new one is complete. `has_safe_margin` trusts holders with silent damage.
-- After an order has given up attachments, `export` does not warn that they lack their bytes.
+- When a rebuild frees an older copy on a full disk, `has_safe_margin` trusts holders whose fragments of records have silent damage.
 - A drill passes on a deposed server with nothing sealed. A former primary's export may include discarded batches.
 
 No fix was tried for these known issues:

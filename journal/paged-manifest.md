@@ -56,8 +56,10 @@ The server encodes them again from its own files, which leaves the placer as it 
 
 ## What still grows
 
-- A seal copies the map of stripes, looks for unreachable ones, and stores all hashes in the value file: 3.2 MB at 100,000 stripes. The driver then lists the stripe directory.
-- An audit collects the holder's expected fragments from all stripes in one step.
+- A seal copies the map of stripes, looks for unreachable ones, and stores all hashes in the value file: 3.2 MB at 100,000 stripes.
+- The driver lists the stripe directory, but at most every 5 ms for each stripe, unless a commit has erased values or unlisted 64 MB.
+- An audit collects the holder's expected fragments from all stripes, 4,096 in a step. The table above is from before that, and the status page then
+  computed the margin of every attachment.
 - A spare reads all subpages before it serves, beside the records: about 1.6 s of the link. Serving without them would need rule D2 and the record
   store to work with a partial manifest, and a verification in place needs their locations anyway.
 
