@@ -10,6 +10,7 @@ use pallas_wire::query::Record;
 use pallas_wire::write::{Change, Receipt, Write};
 use serde::{Deserialize, Serialize};
 
+use super::first_reads::MarkPositions;
 use crate::RecordView;
 
 /// A precondition on a version that has left [`ReadMarks::overlaid_versions`] disregards no saved write.
@@ -103,8 +104,8 @@ pub struct ShownVersion {
     /// The answer has values of a saved version, and shows none.
     pub(super) omits_version: bool,
     deleted_position: WritePosition,
-    /// The device has no other trace that the app has seen a version of the record.
-    pub(super) is_first: bool,
+    /// The marks before the answer, if they name no version or a higher one, and could therefore hide a conflict.
+    pub(super) outdated_marks: Option<MarkPositions>,
 }
 
 /// What the overlay has done to an entry.
@@ -269,10 +270,11 @@ impl CacheEntry {
         // A read that finds no record supersedes the lost marks, whether or not the device knows of a deletion.
         let is_deleted = self.is_deleted || (marks.may_be_incomplete && self.state == CachedState::Missing);
         let version = self.get_shown_version().unwrap_or_default();
+        let is_outdating = version.0 > 0 && (version < marks.version || marks.version.0 == 0 && !marks.lacks_version());
         let shown = ShownVersion {
             key: self.key.clone(),
             version,
-            is_first: version.0 > 0 && marks.version.0 == 0 && !marks.lacks_version(),
+            outdated_marks: is_outdating.then_some((marks.version, marks.deleted_position)),
             is_overlaid: (self.overlay.has_pending_writes || self.edit_position.is_some())
                 && self.state.value().is_some(),
             omits_version: self.overlay.hides_unread_member && self.state.version() == Some(LOWEST_VERSION),

@@ -46,10 +46,11 @@ impl Client {
     }
 
     pub fn record_read(&mut self, storage: &mut dyn Storage, shown: &ShownVersions) -> Result<(), StorageError> {
-        shown.versions.iter().for_each(|version| self.first_reads.record_marks(&version.key));
         // Another branch has other writes at the same positions.
         let mut versions = shown.versions.iter().filter(|_| shown.branch == self.outbox.get_branch());
-        versions.try_for_each(|version| self.cache.record_read(storage, version))
+        versions.try_for_each(|version| self.cache.record_read(storage, version))?;
+        shown.versions.iter().for_each(|version| self.first_reads.record_marks(&self.cache, &version.key));
+        Ok(())
     }
 }
 
