@@ -78,6 +78,11 @@ impl SnapshotReader {
         self.is_started
     }
 
+    /// Returns whether the size has yet to be stated.
+    pub fn is_measuring(&self) -> bool {
+        self.query.size_limits.is_some()
+    }
+
     pub fn is_finished(&self) -> bool {
         self.is_finished
     }

@@ -190,6 +190,8 @@ struct SnapshotQueue {
     /// The snapshots that have their reader, and those that have waiting pages, each in the order of service.
     read_order: VecDeque<SnapshotId>,
     send_order: VecDeque<SnapshotId>,
+    /// Whether the last step that has started is part of a measurement.
+    was_measuring: bool,
     job_count: usize,
     waiting_bytes: usize,
     turns: Vec<RunningTurn>,
@@ -223,9 +225,7 @@ impl SnapshotQueue {
             confirmed_part_bytes: 0,
         };
         self.snapshots.insert(id, snapshot);
-        // It goes behind the other new ones, but ahead of those that have had a step.
-        let is_new = |id: &SnapshotId| self.snapshots[id].reader.as_ref().is_some_and(|reader| !reader.is_started());
-        self.read_order.insert(self.read_order.iter().take_while(|id| is_new(id)).count(), id);
+        self.read_order.push_back(id);
         self.has_changed = true;
         Ok(())
     }
@@ -260,8 +260,9 @@ impl SnapshotQueue {
                     roster.send_reply(context, connection, ClientReply::Snapshot(read_id, SnapshotReply::Size(size)));
                 }
                 if !reader.is_finished() {
+                    // One measurement ends before the next continues, so that its pages can follow.
+                    self.read_order.insert(if reader.is_measuring() { 0 } else { self.read_order.len() }, id);
                     snapshot.reader = Some(reader);
-                    self.read_order.push_back(id);
                 }
                 let Some(page) = page else { return };
                 let (page_number, collection) = (snapshot.read_page_count, find_collection(&snapshot.request, &page));
@@ -303,16 +304,9 @@ impl SnapshotQueue {
 
     fn start_reads(&mut self, context: &mut Context, roster: &Roster) {
         let max_job_count = if self.has_chunks { MAX_CHUNK_JOB_COUNT } else { MAX_JOB_COUNT };
-        while self.job_count < max_job_count && self.waiting_bytes < MAX_WAITING_BYTES {
-            let may_read = |id: &SnapshotId| {
-                let Snapshot { read_page_count, decoded_page_count, sent_page_count, .. } = self.snapshots[id];
-                read_page_count < decoded_page_count.saturating_add(PAGE_WINDOW)
-                    && (read_page_count == sent_page_count || self.waiting_bytes < MAX_READ_AHEAD_BYTES)
-            };
-            let Some(id) = self.read_order.iter().position(may_read).and_then(|index| self.read_order.remove(index))
-            else {
-                return;
-            };
+        while self.job_count < max_job_count
+            && let Some(id) = self.take_next_reader()
+        {
             let snapshot = self.snapshots.get_mut(&id).expect("`read_order` has only existing snapshots");
             if let (Some(reader), Some(session)) = (snapshot.reader.take(), context.sessions.get(&id.0)) {
                 let task = Task::Read {
@@ -323,6 +317,24 @@ impl SnapshotQueue {
                 self.start_job(context, roster, id, task);
             }
         }
+    }
+
+    /// New snapshots go first. Then measurements and pages alternate, so that the link is busy while others are measured.
+    fn take_next_reader(&mut self) -> Option<SnapshotId> {
+        let find_rank = |(index, id): (usize, &SnapshotId)| {
+            let Snapshot { reader, read_page_count, decoded_page_count, sent_page_count, .. } = &self.snapshots[id];
+            let (is_started, is_measuring) =
+                reader.as_ref().map(|reader| (reader.is_started(), reader.is_measuring()))?;
+            let max_waiting_bytes =
+                if read_page_count == sent_page_count { MAX_WAITING_BYTES } else { MAX_READ_AHEAD_BYTES };
+            let may_read = (is_started && is_measuring)
+                || (*read_page_count < decoded_page_count.saturating_add(PAGE_WINDOW)
+                    && self.waiting_bytes < max_waiting_bytes);
+            may_read.then_some((is_started, is_started && is_measuring == self.was_measuring, index, is_measuring))
+        };
+        let (.., index, is_measuring) = self.read_order.iter().enumerate().filter_map(find_rank).min()?;
+        self.was_measuring = is_measuring;
+        self.read_order.remove(index)
     }
 
     fn start_job(&mut self, context: &mut Context, roster: &Roster, id: SnapshotId, task: Task) {

@@ -16,7 +16,8 @@ use pallas_codec::entry::{LogEntry, Operation, RecordKey, WriteId, WritePosition
 use pallas_codec::signing::SigningKey;
 use pallas_device_core::memory_storage::MemoryStorage;
 use pallas_device_core::{
-    Client, ClientError, Event, Read, ReadId, ReadOutput, ReadValue, Source, WriteRequest, WriteState,
+    Client, ClientError, Event, Read, ReadId, ReadOutput, ReadValue, Source, SubscriptionStatus, WriteRequest,
+    WriteState,
 };
 use pallas_model::execution::{QuerySource, answer_from_log};
 use pallas_model::record::{LogReader, append_writes};
@@ -65,6 +66,8 @@ struct Simulation {
     replies: Vec<ClientReply>,
     /// Each unfinished read, with the oracle's `known_lengths` at its start.
     reads: BTreeMap<ReadId, (Read, BTreeMap<String, usize>)>,
+    /// The subscriptions and the store when each read finished. Its transaction may store a slice of a snapshot afterwards.
+    answer_states: BTreeMap<ReadId, (Vec<SubscriptionStatus>, MemoryStorage)>,
 }
 
 /// Runs `seed` five times with a server of 0.4, which the device polls, and again with one that pushes. In the second run the server's pages are short, so that a subscription loads in several steps.
@@ -109,6 +112,7 @@ fn run_simulation(
         requests: Vec::new(),
         replies: Vec::new(),
         reads: BTreeMap::new(),
+        answer_states: BTreeMap::new(),
     };
     simulation.print_trace(format_args!("the cache holds {:?} bytes", simulation.storage.cache_capacity_bytes));
     simulation.oracle.has_evictions = simulation.storage.cache_capacity_bytes.is_some();
@@ -169,7 +173,14 @@ impl Simulation {
     }
 
     fn finish_transaction(&mut self) -> Result<(), Failure> {
+        let state = (self.push.is_some() && !self.reads.is_empty())
+            .then(|| (self.client.list_subscriptions(), self.storage.clone()));
         self.requests.extend(self.client.collect_requests(self.now, &mut self.storage)?);
+        for event in &self.client.events {
+            if let (Event::ReadFinished { read_id, .. }, Some(state)) = (event, &state) {
+                self.answer_states.entry(*read_id).or_insert_with(|| state.clone());
+            }
+        }
         if self.storage.finish_transaction() && self.synced_storage.is_some() {
             self.synced_storage = Some(self.storage.clone());
         }
@@ -243,8 +254,10 @@ impl Simulation {
     fn finish_read(&mut self, read_id: ReadId, result: Result<ReadOutput, ClientError>) -> Result<(), Failure> {
         let (read, start_lengths) = self.reads.remove(&read_id).ok_or("a read finishes twice")?;
         self.print_trace(format_args!("the app gets {result:?} for {read:?}"));
+        let (earlier_subscriptions, earlier_storage) = self.answer_states.remove(&read_id).unzip();
         let Ok(output) = result else {
-            let is_covered = workload::is_covered(&read, &self.client.list_subscriptions());
+            let is_covered = earlier_subscriptions.is_none_or(|earlier| workload::is_covered(&read, &earlier))
+                && workload::is_covered(&read, &self.client.list_subscriptions());
             return if is_covered && self.has_right_answer(&read) {
                 Err(format!("{read:?} fails within a complete subscription").into())
             } else {
@@ -258,7 +271,10 @@ impl Simulation {
         if matches!(output.value, ReadValue::Records(_)) {
             // Until then, the store may lack its latest evictions.
             self.finish_transaction()?;
-            self.oracle.local_keys = self.list_local_keys()?;
+            self.oracle.local_keys = self.list_local_keys(&self.storage)?;
+            if let Some(storage) = earlier_storage.filter(|earlier| earlier.entries != self.storage.entries) {
+                self.oracle.local_keys = &self.oracle.local_keys & &self.list_local_keys(&storage)?;
+            }
         }
         self.oracle
             .check_answer(&read, &start_lengths, &output)
@@ -323,9 +339,9 @@ impl Simulation {
         self.is_acknowledged_edit(entry) && last_write.is_some_and(|(write_id, _)| *write_id == entry.write_id)
     }
 
-    /// Returns the keys for which a copy of the device's store answers a `Get` offline.
-    fn list_local_keys(&self) -> Result<BTreeSet<RecordKey>, Failure> {
-        let (mut storage, mut local_keys) = (self.storage.clone(), BTreeSet::new());
+    /// Returns the keys for which a copy of `storage` answers a `Get` offline.
+    fn list_local_keys(&self, storage: &MemoryStorage) -> Result<BTreeSet<RecordKey>, Failure> {
+        let (mut storage, mut local_keys) = (storage.clone(), BTreeSet::new());
         storage.cache_capacity_bytes = None;
         let mut client = load_client(&mut storage, &mut self.rng.clone());
         for key in workload::IDS.map(workload::create_key).into_iter().chain([workload::create_index_definition().key])
@@ -354,7 +370,7 @@ impl Simulation {
                 self.oracle
                     .record_power_loss(|id| self.client.find_write(&self.storage, id) == Ok(Some(WriteState::Pending)));
             }
-            self.reads.clear();
+            (self.reads, self.answer_states) = Default::default();
         }
         self.push.iter_mut().for_each(Push::end_session);
         self.client.server_release = if self.push.is_some() { Release::CURRENT } else { Release::V0_4 };
