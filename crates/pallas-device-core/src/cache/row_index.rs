@@ -130,7 +130,7 @@ impl Cache {
     }
 
     /// As [`Self::list_row_keys`] for all of `selector`, without the records in packs.
-    pub(super) fn list_unpacked_keys(
+    pub fn list_unpacked_keys(
         &mut self,
         storage: &mut dyn Storage,
         selector: &Selector,

@@ -4,8 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use pallas_codec::entry::{Operation, RecordKey, WritePosition};
+use pallas_wire::attachment::Attachment;
 use pallas_wire::client_message::{SiteNotice, SiteState};
-use pallas_wire::collection::ERASURE_COLLECTION;
+use pallas_wire::collection::{ATTACHMENT_COLLECTION, ERASURE_COLLECTION};
 use pallas_wire::erasure::{BranchPosition, ErasureMarker, compute_key_digest};
 use pallas_wire::query::{ChangeFilter, Query, QueryResult};
 use pallas_wire::time::Instant;
@@ -13,7 +14,7 @@ use pallas_wire::time::Instant;
 use super::Client;
 use super::observation::Observation;
 use super::reads::Purpose;
-use crate::cache::CacheEntry;
+use crate::cache::{CacheEntry, Selector};
 use crate::storage::{Storage, StorageError};
 
 /// A page stays small enough for a saturated link.
@@ -116,7 +117,11 @@ impl Client {
             positions.extend(marker.key_digests.into_iter().map(|digest| (digest, entry.position)));
             erased_versions.extend(marker.erased_positions);
         }
-        let keys = self.find_erased_copies(storage, &positions, &erased_versions)?;
+        // Descriptors go first: one whose chunks are gone would make its attachment look deleted instead of replaced.
+        let mut keys = self.find_erased_descriptors(storage, &positions)?;
+        if keys.is_empty() {
+            keys = self.find_erased_copies(storage, &positions, &erased_versions)?;
+        }
         // A pack keeps the copies that newer states have replaced, and has no index of their versions.
         let may_be_erased =
             |key: &RecordKey| !erased_versions.is_empty() || positions.contains_key(&compute_key_digest(key));
@@ -141,6 +146,25 @@ impl Client {
             self.send_read(Query::Get { key }, Purpose::Subscription);
         }
         Ok(())
+    }
+
+    /// Returns the descriptors whose upload has a later marker in `positions`. A packed one is subscribed, and so current.
+    fn find_erased_descriptors(
+        &mut self,
+        storage: &mut dyn Storage,
+        positions: &BTreeMap<String, WritePosition>,
+    ) -> Result<BTreeSet<RecordKey>, StorageError> {
+        let selector = Selector::Prefix { collection: ATTACHMENT_COLLECTION.into(), prefix: String::new() };
+        let mut keys = BTreeSet::new();
+        for key in self.cache.list_unpacked_keys(storage, &selector)? {
+            let CacheEntry { state, snapshot, .. } = self.cache.load_entry(storage, &key)?;
+            let Some(attachment) = state.value().and_then(|value| Attachment::parse(&key, value)) else { continue };
+            let upload_keys = [attachment.create_progress_key(), attachment.create_chunk_key(0)];
+            if upload_keys.iter().any(|key| positions.get(&compute_key_digest(key)) > Some(&snapshot.position)) {
+                keys.insert(key);
+            }
+        }
+        Ok(keys)
     }
 
     /// Returns the records with a value from before their marker in `positions`, or of one of `erased_versions`.

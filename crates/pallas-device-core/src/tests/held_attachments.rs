@@ -3,6 +3,7 @@
 use pallas_codec::entry::Operation::{Delete, Put};
 use pallas_wire::attachment::{ATTACHMENT_CHUNK_BYTES, Attachment, AttachmentKey};
 use pallas_wire::client_message::{ClientReply, ClientRequest};
+use pallas_wire::erasure::{ErasureMarker, ErasureReason};
 use pallas_wire::query::Query;
 use pallas_wire::write::Change;
 use rand::distr::{Alphanumeric, SampleString};
@@ -94,6 +95,25 @@ fn an_attachment_that_returns_with_its_record_is_held_again() {
         fixture.restart();
         assert_eq!(has_attachment(&mut fixture, &photo), is_held, "after {operation:?}");
     }
+}
+
+#[test]
+fn the_erasure_of_a_replaced_upload_updates_its_viewed_descriptor() {
+    let mut fixture = Fixture::create_online();
+    let first = save_photo(&mut fixture, "a", PHOTO_BYTES);
+    assert!(has_attachment(&mut fixture, &first));
+    let second = save_photo(&mut fixture, "a", PHOTO_BYTES);
+
+    let keys = [first.create_progress_key(), first.create_chunk_key(0)];
+    let changes = ErasureMarker::create_changes("1".into(), ErasureReason::Record, &keys);
+    changes.into_iter().for_each(|change| fixture.server.save_change(change));
+    announce_erasures(&mut fixture);
+    fixture.exchange_messages();
+
+    fixture.restart();
+    let descriptor = fixture.run_query(Query::Get { key: first.key.create_descriptor_key() });
+    assert_eq!(descriptor, Ok(serde_json::to_value(second).unwrap()));
+    assert!(fixture.storage.sum_value_bytes(Table::Cache) < PHOTO_BYTES as u64);
 }
 
 #[test]

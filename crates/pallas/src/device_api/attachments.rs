@@ -11,8 +11,8 @@ use axum::response::IntoResponse;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use headers::{AcceptRanges, ContentLength, ContentRange, ETag, HeaderMapExt, IfRange};
 use pallas_device::{
-    Attachment, AttachmentKey, AttachmentUpload, ClientError, Consistency, DeferredReads, Device, ListOptions,
-    RecordKey,
+    Answer, Attachment, AttachmentKey, AttachmentUpload, ClientError, Consistency, DeferredReads, Device, ListOptions,
+    RecordKey, Source,
 };
 use serde::Deserialize;
 use serde_json::json;
@@ -178,7 +178,8 @@ pub async fn get_attachment(
     request_headers: HeaderMap,
 ) -> ApiResult {
     let (reader, deferred_reads) = device.defer_reads();
-    let Some(attachment) = reader.get_attachment(&key, parameters.consistency).await?.value else {
+    let Answer { value, source, .. } = reader.get_attachment(&key, parameters.consistency).await?;
+    let Some(attachment) = value else {
         deferred_reads.record_reads().await;
         if device.has_placeholder(&key).await {
             let message = format!("attachment {:?} is not uploaded yet; retry later", key.name);
@@ -196,7 +197,12 @@ pub async fn get_attachment(
         let content_range = ContentRange::bytes(range.start as u64..range.end as u64, attachment.size as u64);
         headers.typed_insert(content_range.expect("`parse_range` returns no empty range"));
     }
-    Ok((status, headers, stream_range(device, attachment, range, deferred_reads).await?).into_response())
+    let body = stream_range(device, attachment, range, deferred_reads).await.map_err(|error| match error {
+        // The cached descriptor may name a version that has been replaced and erased since.
+        ClientError::NotFound(_) if source == Source::Local => ClientError::Offline,
+        error => error,
+    })?;
+    Ok((status, headers, body).into_response())
 }
 
 /// Reads the first chunk before the response starts, so that an attachment which is not cached gets a proper error.
@@ -206,7 +212,7 @@ async fn stream_range(
     attachment: Attachment,
     range: Range<usize>,
     deferred_reads: DeferredReads,
-) -> ApiResult<Body> {
+) -> Result<Body, ClientError> {
     let state = Some((device, attachment, range, deferred_reads, Duration::ZERO));
     let mut chunks = Box::pin(stream::try_unfold(state, async |state| {
         let Some((device, attachment, mut range, deferred_reads, timeout)) = state else {
