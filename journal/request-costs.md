@@ -62,10 +62,9 @@ fell into the merges that start 30 s into an epoch, whose 0.5 to 0.9 cores count
 
 ## What remains
 
-- Removing a prefix subscription reads all evictable rows at once, to store what only it knew of them. That is the one hold above 100 ms.
 - These finish the scan in one transaction if they need it: a deletion or a page of a first load in the first second after a start,
-  the first deletion on a device without subscriptions, and a subscription that overflows. So does a forced recovery's clearing of the cache.
+  the first deletion on a device without subscriptions. So does a forced recovery's clearing of the cache.
 - An index page evaluates every record with a pending increment of its field. Within an index subscription, it also evaluates each that
   a pending patch moves into that subscription.
 - The first page over many batches decodes each once, at about 6 ms for 10,000 changes. Outbox rows for single changes would end that.
-- The first search after a start reads the collection twice. Only a stored index would make it quick.
+- [compressed-cache.md](compressed-cache.md) has since made the first search after a start, and the removal of a subscription, quick.
