@@ -41,7 +41,9 @@ space stays where it is. Dropping the download instead would have repeated up to
 | 300 devices with about 10,000 cards each, two seeds | 38 of 50 devices with 37,000 after 290 s | 205 and 211 s; p99 to saved 0.8 s meanwhile | 180 s |
 | 400 cards after ten times as many missed increments | Up to 65 times the bytes | 0.8 times | 3 times |
 
-**The single load misses its time on two seeds.** In a trace of the second on a shared machine, the size took 1.2 s, and the first page 0.8 s more, with cold plans.
+On another quiet machine with 8 cores, one further seed took 5.2 s, and 208 s for the 300 loads.
+
+**The single load misses its time on three of four seeds.** In a trace of the one with 6.8 s on a shared machine, the size took 1.2 s, and the first page 0.8 s more, with cold plans.
 From then on pages waited, and turns of 20 ms left every 100 ms. Turns of half and of twice that size took the same total, 9.0 and 8.8 s against 8.8 s.
 So the share that the link leaves to the class is the likely limit, and it follows the estimated queue. At the link's rate, the 6.6 MB would take 1.1 s.
 
