@@ -185,6 +185,10 @@ impl Leadership {
 
     pub(super) fn send_due_heartbeats(&mut self, context: &mut Context) {
         if self.heartbeat_time.take_if(|time| *time <= context.now).is_some() {
+            // Those that miss the pause of a pull each risk a collision with its next burst.
+            if !self.is_restored() && !context.link.has_hidden_stations(context.now) {
+                self.roster.remove_heartbeat_spacing();
+            }
             self.list_monitored_members()
                 .into_iter()
                 .for_each(|member| self.roster.send_heartbeat_if_due(context, member));

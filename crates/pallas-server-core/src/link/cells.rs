@@ -67,6 +67,11 @@ impl CellMap {
             .unwrap_or_default()
     }
 
+    /// Returns whether [`Self::get_cell`] may be wrong, because there are several cells and `holder` has named none.
+    pub fn is_guessed(&self, holder: HolderId) -> bool {
+        self.cells.len() > 1 && self.reports.get(&holder).is_none_or(|report| !self.report_cells.contains_key(report))
+    }
+
     /// Yields at least one cell.
     pub fn iter_cells(&self) -> impl Iterator<Item = CellId> + Clone {
         self.cells.keys().copied().chain(self.cells.is_empty().then_some(CellId::Unknown))

@@ -275,6 +275,11 @@ impl Roster {
             spacing.map_or(HEARTBEAT_SPACING, |spacing| spacing.clamp(HEARTBEAT_SPACING, HEARTBEAT_BURST));
     }
 
+    /// Lets the heartbeats leave at once, until the next [`Self::spread_heartbeats`].
+    pub fn remove_heartbeat_spacing(&mut self) {
+        self.heartbeat_spacing = Duration::ZERO;
+    }
+
     pub fn is_heartbeat_due(&self, now: Instant, member: &Member) -> bool {
         let is_due =
             |contact: &Contact| contact.is_online && contact.ping.is_none() && contact.next_heartbeat_at <= now;

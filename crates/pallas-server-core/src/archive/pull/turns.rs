@@ -197,6 +197,11 @@ impl StripeFetcher {
         candidates.retain(|location| {
             context.link.get_cell(location.holder) == cell && !self.requests.has_turn(location.holder)
         });
+        // A device that reports no cell probably shares that of another sender.
+        let is_guessed = |location: &FragmentLocation| context.link.scheduler.get_cells().is_guessed(location.holder);
+        if !candidates.iter().all(is_guessed) {
+            candidates.retain(|location| !is_guessed(location));
+        }
         let mut senders = Vec::from_iter(candidates.into_iter().map(|FragmentLocation { holder, .. }| {
             let requested_bytes = self.requests.get_sender(holder).requested_bytes;
             // Once every candidate has used up its quota, each gets a quarter more.

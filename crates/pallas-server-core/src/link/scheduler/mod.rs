@@ -29,6 +29,7 @@ use rustc_hash::FxHashMap;
 use self::calendar::Calendar;
 use self::sender_limit::clamp_duration_ratio;
 use self::shares::ClassShares;
+use self::timing::WakeUpLead;
 pub use self::turn::TurnId;
 pub(crate) use self::turn::TurnRequest;
 use self::turn::{Arrival, Turn, Urgency};
@@ -110,6 +111,7 @@ pub struct AirtimeScheduler {
     consecutive_confirmation_count: u64,
     /// How long devices take to answer a grant, beyond their round trip.
     lead_time: Duration,
+    wake_up_lead: WakeUpLead,
     /// The longest round trip of the recent turns.
     max_round_trip: Duration,
     /// Until then, the link has a queue.
@@ -250,6 +252,8 @@ impl AirtimeScheduler {
             Urgency::Background => BACKGROUND_TURN_AIRTIME,
         };
         let earliest_time = self.shares.find_start_time(now, request.class, blocked_until.max(self.queue_drain_time));
+        let limit = &mut self.calendars.entry(request.cell).or_default().sender_limit;
+        limit.record_request(now, request.urgency != Urgency::Background, request.is_uplink);
         let calendar = self.get_calendar(request.cell);
         let (sender_limit, last_turn) = (calendar.get_sender_limit(), calendar.turns.values().next_back());
         let last_grant_time = last_turn.map_or(Instant::default(), |turn| turn.granted_at);
@@ -356,6 +360,9 @@ impl AirtimeScheduler {
             self.lead_time =
                 if is_late { self.lead_time + LEAD_TIME_STEP } else { self.lead_time.saturating_sub(LEAD_TIME_STEP) };
             self.lead_time = self.lead_time.min(FOREGROUND_TURN_AIRTIME / 4);
+        }
+        if turn.arrivals.is_none() && turn.is_timed && turn.request.reports_progress && !self.has_hidden_stations {
+            self.wake_up_lead.record_idle_time(now - turn.planned_start.max(calendar.last_arrival_time));
         }
         let airtime = turn.request.cost.get_airtime(turn.record_arrival(Arrival { time: now, end_offset }));
         if !airtime.is_zero() {

@@ -1,13 +1,15 @@
 //! Learns how many devices may send at once, by trying the neighbouring limits and comparing their throughputs.
 //!
 //! One sender fills the airtime of an access point, and a second only collides with it. So only a cell with several
-//! access points, or with an unknown number, has trials. Those may be too far apart to hear each other.
+//! access points, or with an unknown number, has trials. Those may be too far apart to hear each other. Turns toward
+//! the devices all leave the access point and do not collide, so any cell has trials while only those run.
 
 use std::time::Duration;
 
 use pallas_wire::time::Instant;
 
 const LIMITS: [usize; 6] = [1, 2, 4, 7, 11, 17];
+const DOWNLINK_LIFETIME: Duration = Duration::from_secs(2);
 const INTERVAL: Duration = Duration::from_millis(300);
 /// A trial of a higher limit ends after this long if its result is clear: no gain in one cell, or at least this gain.
 const MIN_TRIAL_DURATION: Duration = Duration::from_millis(200);
@@ -56,6 +58,8 @@ pub(super) struct SenderLimit {
     trial_index: Option<usize>,
     /// The index of the highest limit that can gain anything, if it is known.
     max_index: Option<usize>,
+    /// When a turn toward a device was last requested, while `max_index` does not apply.
+    downlink_time: Option<Instant>,
     tries_lower_next: bool,
     wait_interval_count: u32,
     elapsed_interval_count: u32,
@@ -72,13 +76,27 @@ impl SenderLimit {
 
     pub fn set_access_point_count(&mut self, count: Option<usize>) {
         self.max_index = count.and_then(|count| LIMITS.iter().position(|&limit| limit >= count));
+        self.apply_max_index();
+    }
+
+    /// Records the request for a turn. Only one that `is_foreground` can fill the cell.
+    pub fn record_request(&mut self, now: Instant, is_foreground: bool, is_uplink: bool) {
+        self.downlink_time = if is_foreground {
+            (!is_uplink).then_some(now)
+        } else {
+            self.downlink_time.filter(|&time| now - time < DOWNLINK_LIFETIME)
+        };
+        self.apply_max_index();
+    }
+
+    fn apply_max_index(&mut self) {
         let max_index = self.get_max_index();
         (self.index, self.trial_index) =
             (self.index.min(max_index), self.trial_index.filter(|&index| index <= max_index));
     }
 
     fn get_max_index(&self) -> usize {
-        self.max_index.unwrap_or(LIMITS.len() - 1)
+        self.max_index.filter(|_| self.downlink_time.is_none()).unwrap_or(LIMITS.len() - 1)
     }
 
     pub fn get_duration_ratio(&self) -> f64 {

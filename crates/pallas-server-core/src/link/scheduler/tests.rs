@@ -65,3 +65,46 @@ fn an_abandoned_store_after_a_stalled_turn_delays_others_briefly() {
 
     assert!(scheduler.request_turn(retry_time, store, retry_time).is_ok());
 }
+
+#[test]
+fn small_stores_overlap_at_a_reported_access_point_until_a_device_must_send() {
+    let (mut scheduler, store) = (AirtimeScheduler::default(), create_request(Urgency::Foreground));
+    scheduler.record_access_point(store.holder, Some(AccessPoint { frequency_mhz: Some(5_180), bssid: Some([1; 6]) }));
+    let store = TurnRequest { cell: CellId::Frequency(5_180), ..store };
+    let (mut running, mut turn_count, mut now) = (Vec::new(), 0, Instant::default());
+    for milliseconds in 0..10_000 {
+        now = Instant(Duration::from_millis(milliseconds));
+        running.extract_if(.., |(end_time, _)| *end_time <= now).for_each(|(_, turn)| scheduler.finish_turn(now, turn));
+        while scheduler.request_turn(now, store, Instant::default()).is_ok() {
+            running.push((now + Duration::from_millis(12), scheduler.start_turn(now, store, 13_000)));
+            turn_count += 1;
+        }
+    }
+    assert!(turn_count > 10_000, "{turn_count}");
+
+    let _ = scheduler.request_turn(now, TurnRequest { is_uplink: true, ..store }, Instant::default());
+    assert_eq!(scheduler.get_calendar(store.cell).get_sender_limit(), 1);
+}
+
+#[test]
+fn probes_beside_a_turn_do_not_make_a_fast_link_look_faster() {
+    const BYTE_AIRTIME: Duration = Duration::from_nanos(30);
+    let (mut scheduler, mut now) = (AirtimeScheduler::default(), Instant::default());
+    let request = TurnRequest { reports_progress: true, is_uplink: true, ..create_request(Urgency::Foreground) };
+    scheduler.set_gated_connection(request.holder, Some(ConnectionId(1)));
+    for probe_count in [0; 5].into_iter().chain([3; 20]) {
+        let turn = scheduler.start_turn(now, request, 1_000_000);
+        for frame_index in 1..=10 {
+            now = now + BYTE_AIRTIME * 100_000;
+            scheduler.record_progress(now, turn, frame_index * 100_000);
+            if frame_index <= probe_count {
+                let probe = scheduler.start_turn(now, TurnRequest { holder: HolderId([1; 8]), ..request }, 12_000);
+                now = now + BYTE_AIRTIME * 12_000;
+                scheduler.finish_turn(now, probe);
+            }
+        }
+        scheduler.finish_turn(now, turn);
+    }
+    let ratio = scheduler.estimate_seconds_per_byte(now, request.holder, request.cost) / BYTE_AIRTIME.as_secs_f64();
+    assert!((0.95..1.05).contains(&ratio), "{ratio}");
+}

@@ -23,6 +23,26 @@ const DATA_PERCENT: u64 = 96;
 /// A radio's queue holds a thousand packets, or more if they take less than the given time.
 const MAX_QUEUED_BYTES: u64 = 1_300_000;
 const MAX_QUEUED_AIRTIME: Duration = Duration::from_millis(80);
+/// A phone in power save receives its grant only after the next beacon, which is up to this much later.
+const MAX_WAKE_UP_LEAD: Duration = Duration::from_millis(100);
+/// A turn is late if its cell is idle for this long before its first aggregate frame has arrived.
+const MAX_TIMELY_IDLE_TIME: Duration = Duration::from_millis(15);
+/// The lead grows by this with a late turn, and falls by a fraction of it with any other. So about that fraction is late.
+const WAKE_UP_LEAD_STEP: Duration = Duration::from_millis(10);
+const LATE_TURN_DIVISOR: u32 = 10;
+
+/// How much earlier grants leave, because their devices doze.
+#[derive(Default)]
+pub(super) struct WakeUpLead(Duration);
+
+impl WakeUpLead {
+    pub fn record_idle_time(&mut self, idle_time: Duration) {
+        self.0 = match idle_time > MAX_TIMELY_IDLE_TIME {
+            true => MAX_WAKE_UP_LEAD.min(self.0 + WAKE_UP_LEAD_STEP),
+            false => self.0.saturating_sub(WAKE_UP_LEAD_STEP / LATE_TURN_DIVISOR),
+        };
+    }
+}
 
 impl AirtimeScheduler {
     pub fn set_gated_connection(&mut self, holder: HolderId, connection: Option<ConnectionId>) {
@@ -46,7 +66,14 @@ impl AirtimeScheduler {
     pub(super) fn get_grant_lead(&self, request: TurnRequest) -> Duration {
         let device = self.get_device(request.holder);
         match self.find_timed_connection(request) {
-            Some(_) => device.round_trip.max(self.max_round_trip) + GRANT_LEAD + self.get_guard() * LEAD_GUARD_MULTIPLE,
+            Some(_) => {
+                let wake_up_lead =
+                    self.wake_up_lead.0 * u32::from(request.reports_progress && !self.has_hidden_stations);
+                device.round_trip.max(self.max_round_trip)
+                    + GRANT_LEAD
+                    + wake_up_lead
+                    + self.get_guard() * LEAD_GUARD_MULTIPLE
+            }
             None => device.round_trip + self.lead_time,
         }
     }

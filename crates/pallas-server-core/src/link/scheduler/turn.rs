@@ -137,7 +137,10 @@ impl Turn {
     fn measure_seconds_per_byte(&self) -> Option<f64> {
         let [first, last] = self.arrivals?;
         let (duration, byte_count) = (last.time - first.time, last.end_offset - first.end_offset);
-        let airtime = duration.checked_sub(self.foreign_airtimes[0]).filter(|&airtime| airtime * 4 >= duration * 3)?;
+        // No cost is below that of 50 Mbit/s, so on a faster link the other turns took less than their costs imply.
+        let ratio = self.planned_seconds_per_byte / self.request.cost.get_airtime(1).as_secs_f64();
+        let foreign_airtime = self.foreign_airtimes[0].mul_f64(ratio.min(1.0));
+        let airtime = duration.checked_sub(foreign_airtime).filter(|&airtime| airtime * 4 >= duration * 3)?;
         let is_long = airtime >= MIN_SAMPLE_DURATION
             && (!self.is_timed || self.request.cost.get_airtime(byte_count) >= MIN_SAMPLE_DURATION / 2);
         (is_long || byte_count >= MIN_SAMPLE_BYTES)
