@@ -68,7 +68,7 @@ optimum, against a bound of 1.15. With large first steps of the duration ratio, 
 
 ## What stands in the way of each target
 
-"Estimate" extends the steady rate to the reference's 340 MB. It is no measurement.
+[Cells](link-cells.md) and [the pull's overheads](pull-overheads.md) have later figures. "Estimate" extends the steady rate to the reference's 340 MB. It is no measurement.
 
 | Link | 0.4.0, s | Target | Estimate | Obstacle |
 |---|--:|--:|--:|---|

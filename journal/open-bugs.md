@@ -6,7 +6,6 @@ these by reading or saw them once, and none has a test.
 - On a standby of a server of 0.4 below format level 4, `pallas backup` writes into an empty mount point with a warning, and `backup_dir` into one with stray files. Batches that 0.3.0 logged have no checksum for a first backup.
 - A spare waits if other apps have filled the disks of nearly all devices. The [patch of 0.3.0](../experiments/timed-bursts/run) has a
   preallocated reserve for that.
-- The reference's spare reports its first progress after 13 s instead of 4, although the pull is running. It reports none until it has read the whole manifest, so a page probably arrives late.
 - After an adoption, an offline device may still hide the record's attachments. A spare of 0.4 ignores a closed branch.
 - A branch of level 5 is salvaged only once 7 devices of 0.5 have connected, and the status does not say so.
 - `check` cannot see a spare that is off, nor silent damage before an audit ([status-limits.md](status-limits.md)).
