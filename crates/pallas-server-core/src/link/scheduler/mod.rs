@@ -251,7 +251,8 @@ impl AirtimeScheduler {
             Urgency::Critical | Urgency::Foreground => FOREGROUND_TURN_AIRTIME,
             Urgency::Background => BACKGROUND_TURN_AIRTIME,
         };
-        let earliest_time = self.shares.find_start_time(now, request.class, blocked_until.max(self.queue_drain_time));
+        let blocked_until = blocked_until.max(self.queue_drain_time);
+        let earliest_time = self.shares.find_start_time(now, request.class, blocked_until);
         let limit = &mut self.calendars.entry(request.cell).or_default().sender_limit;
         limit.record_request(now, request.urgency != Urgency::Background, request.is_uplink);
         let calendar = self.get_calendar(request.cell);
@@ -272,8 +273,8 @@ impl AirtimeScheduler {
             }
             return Err(start_time);
         }
-        let byte_count =
-            (airtime.as_secs_f64() / self.estimate_seconds_per_byte(now, request.holder, request.cost)) as u64;
+        let seconds_per_byte = self.estimate_seconds_per_byte(now, request.holder, request.cost);
+        let byte_count = (airtime.as_secs_f64() / seconds_per_byte.max(request.get_min_seconds_per_byte())) as u64;
         // A sender that shares its cell or paces its packets is slow, but still needs a turn that is worth its grant.
         let min_airtime = if sender_limit > 2 { airtime } else { airtime / 2 };
         let byte_count = byte_count.max(request.cost.get_byte_count(min_airtime) * u64::from(request.reports_progress));
@@ -304,7 +305,8 @@ impl AirtimeScheduler {
         calendar.turns.retain(|_, turn| now - turn.granted_at < TURN_LIFETIME);
         let sender_limit = calendar.get_sender_limit();
         let device = self.get_device(request.holder);
-        let mut seconds_per_byte = self.estimate_seconds_per_byte(now, request.holder, request.cost);
+        let mut seconds_per_byte =
+            self.estimate_seconds_per_byte(now, request.holder, request.cost).max(request.get_min_seconds_per_byte());
         if !request.reports_progress {
             seconds_per_byte =
                 seconds_per_byte.min(request.cost.get_airtime(1).as_secs_f64() * MAX_STORE_DURATION_RATIO);

@@ -108,3 +108,20 @@ fn probes_beside_a_turn_do_not_make_a_fast_link_look_faster() {
     let ratio = scheduler.estimate_seconds_per_byte(now, request.holder, request.cost) / BYTE_AIRTIME.as_secs_f64();
     assert!((0.95..1.05).contains(&ratio), "{ratio}");
 }
+
+#[test]
+fn background_stores_keep_their_share_after_the_link_has_become_slower() {
+    let (mut scheduler, store) = (AirtimeScheduler::default(), create_request(Urgency::Background));
+    let sender_limit = &mut scheduler.calendars.entry(store.cell).or_default().sender_limit;
+    (0..10).for_each(|_| sender_limit.record_duration_ratio(0.25, true));
+    let (mut running, mut airtime) = (Vec::new(), Duration::ZERO);
+    for now in (10_000..20_000).map(|milliseconds| Instant(Duration::from_millis(milliseconds))) {
+        running.extract_if(.., |(end_time, _)| *end_time <= now).for_each(|(_, turn)| scheduler.finish_turn(now, turn));
+        if scheduler.request_turn(now, store, Instant::default()).is_ok() {
+            running.push((now + store.cost.get_airtime(25_000), scheduler.start_turn(now, store, 25_000)));
+            airtime += store.cost.get_airtime(25_000);
+        }
+    }
+    let share = airtime.div_duration_f64(Duration::from_secs(10));
+    assert!((0.2..0.26).contains(&share), "{share}");
+}

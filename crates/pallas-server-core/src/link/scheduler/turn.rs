@@ -44,6 +44,13 @@ pub(crate) struct TurnRequest {
 }
 
 impl TurnRequest {
+    /// A turn without progress does not measure the link, which may have become slower. Unless it may take the whole
+    /// link, it is planned and charged at no less than its cost. Its end refunds what a faster link has saved.
+    pub(super) fn get_min_seconds_per_byte(self) -> f64 {
+        let is_unmeasured = !self.reports_progress && self.urgency == Urgency::Background;
+        if is_unmeasured { self.cost.get_airtime(1).as_secs_f64() } else { 0.0 }
+    }
+
     pub fn new(Transfer { flow, class, holder, reports_progress }: Transfer, cell: CellId, cost: ByteCost) -> Self {
         let urgency = match class {
             Class::Succession => Urgency::Critical,
