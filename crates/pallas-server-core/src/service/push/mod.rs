@@ -35,10 +35,11 @@ const MIN_HEARTBEAT_INTERVAL: Duration = Duration::from_secs(4);
 /// A device that is catching up moves back in the queue by this multiple of each frame's airtime. It thus finishes before
 /// most others start, but a slow one cannot take the whole share.
 const CATCH_UP_AIRTIME_MULTIPLE: u32 = 10;
-/// A frame that is unanswered for this long no longer counts as on the link. Its device has probably left.
-const RECEIPT_TIMEOUT: Duration = Duration::from_secs(1);
-/// The limit on the frames in flight. It bounds the link's queue while no request measures that.
-const MAX_UNANSWERED_AIRTIME: Duration = Duration::from_millis(80);
+/// A frame that is unanswered for this long no longer counts as on the link. It was lost, or its device sleeps or has left.
+const RECEIPT_TIMEOUT: Duration = Duration::from_millis(200);
+/// The limit on the frames in flight, for each cell. A queue delays their receipts, and so slows them within a round trip,
+/// long before the link's shares react.
+const MAX_UNANSWERED_AIRTIME: Duration = Duration::from_millis(20);
 const MAX_TASKS_PER_JOB: usize = 32;
 const MIN_JOB_INTERVAL: Duration = Duration::from_millis(2);
 
@@ -131,7 +132,8 @@ impl Push {
         }
         let can_start = notice.state == SiteState::Serving
             && !self.has_running_job
-            && self.unanswered_airtime < MAX_UNANSWERED_AIRTIME;
+            && self.unanswered_airtime
+                < MAX_UNANSWERED_AIRTIME * context.link.scheduler.get_cells().count_cells().max(1) as u32;
         let first_key = self.queue.first().filter(|_| can_start);
         self.next_deadline = first_key.map(|&(due_time, _)| due_time.max(self.last_job_time + MIN_JOB_INTERVAL));
         if self.next_deadline.is_some_and(|deadline| deadline <= now) {
