@@ -1,0 +1,117 @@
+# Pushing changes to subscriptions and streams
+
+## Problem
+
+In 0.4 each subscription and stream polled with confirmed reads, up to ten times a second, and got whole records outside the
+link's scheduler. `apps.toml` took 100% of the airtime before any fault. With 150 subscribers to all patients, the p99 lag was 21 s
+and the p99 time to saved 7.5 s. A delivered change took 450 to 1,200 bytes.
+
+## Design
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Flow control | One frame in flight. Its receipt is the transport's acknowledgement too, so a frame takes two channel accesses | Frames on a timer would queue in the access point instead of coalescing |
+| What the server keeps | The end of each followed collection, with each entry's earlier state, index terms and delta, computed once | `Query::Updates` for each device reads the store and parses JSON devices × writes times |
+| A long catch-up | Pages in log order, each with current states. The server remembers what it has sent until the follow is current | States as of each page's end: the device may have released a later own write, and cannot overlay it (rule W4). One large frame ages in the same way |
+| A lost base | The receipt names the record, and the server rewinds that follow | Fetches would be interactive reads. Discarding the frame doubles its bytes |
+| Any other failure | The follow ends, and its query runs. That path exists for servers of 0.4, and reports errors and a lack of space | A second error protocol |
+| Delta | Copies and literals against the old bytes | The write's own patch: nine edits in ten are a `put` of the whole card |
+
+The server still compares each entry of a collection with each follow of it, which is a prefix or a range of terms in memory.
+Everything else follows the changes that it delivers.
+
+## Bytes
+
+Compressed bytes for each change of a card, offline, without packet headers: 9,977 changes after 2 GB of the generator's
+history, of which 23% create a card. Frames are 1 to 2 s apart.
+
+| Step | All patients | A sixteenth |
+|---|--:|--:|
+| Whole records, against the connection's last 32 KiB | 515 | 507 |
+| Deltas | 184 | 190 |
+| A history of the set's own, of 256 KiB, and frames of up to 60 kB | 157 | 172 |
+| No moved match under 16 bytes | 155 | 171 |
+| UUIDs as 16 bytes (chosen) | 142 | 155 |
+| Then a history of 48 KiB, which small frames get | 154 | 164 |
+| Then a history of 1 MiB, at 2.5 times the CPU time | 130 | 155 |
+| Then zstd level 9 or 13 instead of 6 | 140, 139 | 152, 151 |
+
+With deltas alone, new cards were 103 of the 184 bytes, ids 19, and the hashes of bases 8. Ids and hashes in a column of their own saved 3.
+A frame of 40 kB takes about 1.5 ms to compress.
+
+## On the link
+
+The machine was shared, at a load of 100 to 250, so these runs use the virtual site, in which computing takes no time. It has 420
+devices, 300 writes and 300 reads a second, and no photos. Latency is that of writes and reads together. Each run measures 20 s, with
+seeds 1 and 2. Those with subscribers include a seal, which takes 10 to 20 points of airtime for about 10 s.
+
+    cargo run --example virtual_site -- --history-mb 1 --roaming-devices 0 --serve 600 --subscribers 150 --subscribe-to-all
+
+| Subscribers | Latency p99, ms | Lag p50, s | Lag p99, s | Airtime, % | Link bytes a change |
+|---|--:|--:|--:|--:|--:|
+| None | 264, 288 | | | 43, 44 | |
+| 420, to a sixteenth of the patients | 453, 521 | 1.1 | 2.2, 2.7 | 64, 66 | 229 in 5 s without a seal, at 58% and 275 ms |
+| 150, to all | 422, 306 | 1.5, 1.4 | 6.5, 6.9 | 88, 86 | 215, 210, with the seal |
+| 420, to all: 27,000 changes a second, seed 2 | 317 | Over 15 | | 90 | |
+
+The 150 need nearly all that the cell leaves, so they probably fall behind during the seal. A small frame adds about 30 bytes a change in packet
+headers and its receipt.
+
+The limit on the airtime in flight, with 420 subscribers to all, in one run each before rounds were spaced further:
+
+| In flight | Latency p99, ms | All traffic, MB/s |
+|---|--:|--:|
+| 80 ms | 562, and 1,148 on an earlier build | 2.9 |
+| 80 ms, with each byte charged 1.4 times to its class | 269 | 2.9 |
+| 20 ms (chosen) | 279 | 3.1 |
+| 14 ms | 217 | 2.8 |
+
+After an outage of 60 s with 1 MB of history, the site with 420 subscribers to a sixteenth was ready after 7.6 s, against 8.1 s
+without them. The drain took 10.9 s instead of 9.0, and 95% had all of it 16 s after ready. That is one run each, at 80 ms in flight.
+
+### Real processes
+
+`experiments/push/run.py --scale 0.2` runs such cases in the lab. These are single runs on quiet machines of 8 cores, at 80 ms in flight:
+
+| Case | Saved p99, ms | Lag p50, p99, s | Airtime, % | Link, kB/s |
+|---|--:|--:|--:|--:|
+| `none` | 328 | | 49 | 1,165 |
+| `shares`, 1,714 changes a second | 580 | 1.2, 2.4 | 61 | 1,435, or about 160 bytes a change |
+| `apps.toml`, which adds photos and searches | 660 | 1.2, 2.4 | 76 | 1,998 |
+
+The targets were 500 ms, 5 s and 200 bytes. In `apps.toml` the spare served after 19.9 s and was ready after 22.6 s. 95% of the subscriptions were
+current 37 s later, against a target of 30 s: the drain of 19.9 s leaves frames their minimum share, and about 35 MB then wait.
+
+## Broadcast
+
+Calculated, not built. The lab's cell broadcasts at 6 Mbit/s, and many access points at 1. A shared frame has no history of
+one device, so a change takes about 230 bytes, and 30% more as parity, because nothing is retried.
+
+| Airtime of one cell | Unicast, without the seal | Broadcast at 6 and 1 Mbit/s | With receipts | If half of the phones need unicast |
+|---|--:|--:|--:|--:|
+| 150 follow all patients, 66 changes a second | 38% | 3%, 16% | 6%, 19% | 24%, 37% |
+| 420 follow one of 16 prefixes | 15% | 3%, 19% | 7%, 23% | 13%, 29% |
+
+- **Dozing phones** receive a broadcast only while the app holds a multicast lock, which keeps the radio awake for all of the
+  cell's broadcasts. A phone that has missed frames needs the unicast path anyway.
+- **Roles.** Everybody in range receives a broadcast, so each selection needs a key of its own, which every revocation replaces.
+  Selections that differ share nothing, and each access point repeats every selection, whether or not it has a follower.
+- Rule W4 needs each reader's last included writes, which no shared frame has.
+
+Broadcast wins clearly only if over a hundred awake devices follow the same busy selection, at a basic rate of 6 Mbit/s. Such a
+site is at the limit of unicast, and a second cell also solves that.
+
+## An edit of a record that another device has just created
+
+The receipt of a `patch` proved the cached "missing" wrong, and left the record unreadable until the subscription had caught up. Showing
+"not found" is [wrong](bug-not-found-after-own-saved-patch.md), and the device has no value. It now holds such a receipt for one
+fetch, which equals a delay of the link, and repeats an answer that a known receipt refutes in the same way. The error remains
+if the fetch is refused or does not fit, or for over 64 such records in one reply.
+
+## Wrong guesses, and what remains
+
+- The connection's history seemed enough. It limited a frame to 24 KiB before compression, about 30 changes, so the channel accesses
+  of 150 subscribers alone would have taken 19% of the cell.
+- The limit on the frames in flight was meant only for a site without requests. It turned out to be the better controller.
+- A stream that is over 100,000 positions or 128 MB behind pages with ordinary reads, as do devices of 0.4. Those do not yield to writes.
+  A stream gets there after several minutes of overload.
