@@ -142,10 +142,10 @@ class Fleet(LocalSite):
         return command + [self.root / f"{name}.credential" for name in names]
 
 
-def send_writes(generator: list[Any], devices: list[Node], writes_per_second: float, duration: float) -> None:
-    """Send a trace at a fixed rate. Each record has one device, which keeps its writes in order."""
-    connections = [http.client.HTTPConnection(device.http_address) for device in devices]
-    tokens = [(device.data_directory / "http-token").read_text().strip() for device in devices]
+def send_writes(generator: list[Any], devices: list[tuple[str, Path]], writes_per_second: float, duration: float) -> None:
+    """Send a trace at a fixed rate. Each record has one device, given by its address and data directory."""
+    connections = [http.client.HTTPConnection(address) for address, _ in devices]
+    tokens = [(directory / "http-token").read_text().strip() for _, directory in devices]
     lines = subprocess.run(generator, capture_output=True, check=True).stdout.splitlines()
     start = time.monotonic()
     for number, line in enumerate(lines[: int(writes_per_second * duration)]):
@@ -177,7 +177,12 @@ def measure_delays(
         writers = [
             multiprocessing.get_context("spawn").Process(
                 target=send_writes,
-                args=(fleet.format_generator(byte_count, seed), devices, options.writes_per_second, options.seconds),
+                args=(
+                    fleet.format_generator(byte_count, seed),
+                    [(device.http_address, device.data_directory) for device in devices],
+                    options.writes_per_second,
+                    options.seconds,
+                ),
             )
             for seed, (_, devices) in enumerate(sites.values(), start=int(time.time()))
         ]
