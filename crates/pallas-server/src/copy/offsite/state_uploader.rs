@@ -349,6 +349,7 @@ fn record_state(uplink: &Uplink, state: &State) {
     let progress = &mut *uplink.progress.lock();
     let offset = progress.cursor.map_or(state.sealed, |cursor| cursor.offset.max(state.sealed));
     progress.cursor = Some(LogCursor { epoch: state.get_epoch(), offset, is_connected: true });
+    progress.status.position = Some(offset.write.0);
     progress.is_restorable |= state.is_whole;
     progress.content.retain(|_, position| *position > state.sealed.batch);
     progress.is_report_due = true;

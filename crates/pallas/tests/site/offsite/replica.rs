@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use pallas_codec::keyring::KeyId;
 use rand::{Rng, SeedableRng};
 use serde_json::{Value, json};
 
@@ -137,6 +138,34 @@ fn an_erasure_reaches_the_database_and_the_bucket() {
     wait_until("no file has the values", || {
         !has_secret() && !["cloud", "cache", "primary/offsite"].into_iter().any(has_photo)
     });
+}
+
+#[test]
+fn a_rekey_locks_a_revoked_replica_out_of_the_whole_bucket() {
+    let (site, _primary, devices, url) = start_uploading_site();
+    let mut follower = Follower::create_with_sqlite(&site, &url);
+    site.issue_credential("replica", "stolen");
+    follower.restart();
+    import_rows(&site, "patients");
+    follower.wait_for_export(&site, "north", "primary");
+    let follow_once = format!(
+        "replica follow --from {url} --credential stolen.credential --database sqlite://old.db --cache-dir old --once"
+    );
+    wait_until("the credential opens the bucket", || {
+        site.create_command(&follow_once).output().unwrap().status.success()
+    });
+
+    site.run_command(&format!("revoke stolen {FLEET_AUTHORITY} --data-dir primary"));
+    devices[0].save_write("PUT", "stock/ors", &json!({"count": 1}));
+
+    follower.wait_for_export(&site, "north", "primary");
+    site.assert_command_fails(&follow_once, "does not list the credential");
+    wait_until("no stripe has the old key", || {
+        let stripes =
+            list_files(site.get_path("cloud/north/stripes")).into_iter().filter_map(|path| fs::read(path).ok());
+        stripes.map(|stripe| KeyId::from_ciphertext(&stripe)).all(|key_id| key_id != KeyId::INITIAL)
+    });
+    wait_for_export(&site, &url, &site.run_command("export --data-dir primary"));
 }
 
 #[test]
