@@ -29,7 +29,7 @@ compressor, and that a download needs a key. For 1,000 writes, zstd's levels 3, 
 | 30 | 49 s, 126 s | 9 s, 16 s |
 | 100 | 153 s, 253 s | 30 s, 40 s |
 | 30, with an outage of 120 s | | 50 s, 179 s |
-| 300 | | @300@ |
+| 300 | | 65 s, 274 s, and growing with the load's duration |
 
 Each run of the first column includes a stall of up to 110 s, from a socket that the load generator had inherited from the proxy.
 

@@ -20,4 +20,14 @@
 
 ## Measurements
 
-@M@
+One run each of `experiments/headquarters/measure.py`, all at once on a machine of 32 cores that ran nothing else. Each follower shared 4 cores with its
+database. The files were on a tmpfs, so a real disk will be slower. [The figures](../docs/performance.md#headquarters) are in the manual.
+
+- **SQLite's first load** took 397 s and 878 core-seconds, so 220 s is the limit for this work on 4 cores. For 271 s, one thread listed the records while another
+  sorted the base segment into commit order. The 11 million changes then took 124 s. Both scans decode the whole history on one thread each, and the store decodes it a third time
+  for later reads. Decoding blocks in parallel, and once, is the next step.
+- **PostgreSQL's first load** began at the same time, and had not finished when the run's time ended. Its duration is unknown, so the target of 10 minutes is not shown. On a
+  loaded machine, 2 GB took 95 s against SQLite's 32 s, before values were compressed with LZ4. One site's rows go through one connection at a time, which parses every value into `jsonb`.
+  Several `COPY` streams would need a cursor for each range of positions.
+- **40 sites** began empty, and the PostgreSQL run continued those of the SQLite run. Sites of the reference's size would add a read of an old block to each edit, and
+  the decoding of each full merge. That is not measured.
