@@ -52,7 +52,19 @@ Real processes with steps 1 to 5, an outage of 30 s, and one run each on 8 of 32
 | The same on 2 cores | 9 | 17.3 | 18.9 | | 43.9 | 87% | 11% | 30 |
 | 5 cells of 150 | 4 | 12.1 | 14.7 | 14, with searches | **25.3** | 46% | 6% | 44 |
 
-25 and 15 Mbit/s ran only in the virtual site, with 200 MB: ready after 88.6 and 143.1 s, at 2.59 and 1.54 MB/s. Extended to 340 MB, that is 143 and 234 s, for targets of 140 and 230.
+A later build, also without steps 6 and 7, ran with the outage of 60 s. Each run had 8 cores to itself, and none had a violation. The lab flagged the host of those with a star.
+
+| Link | Limit, s | Serving | Ready | Target | Searches | Drain |
+|---|--:|--:|--:|--:|--:|--:|
+| 50 Mbit/s, two seeds | 54 | 68.9, 69.5 | **70.9, 71.4** | 68 | 70.0, 70.3 | 13, 15 |
+| 25 Mbit/s* | 108 | 138.3 | **141.9** | 140 | 141.9 | 45 |
+| 15 Mbit/s | 180 | 256.5 | **263.8** | 230 | 264.2 | 153 |
+| 3 cells of 20 | 45 | 55.4 | 57.4 | 62 | 56.5 | 10 |
+| 300 Mbit/s | 9 | 15.3 | 16.7 | 18, with searches | **27.1** | 12 |
+| 5 cells of 150* | 4 | 11.9 | 13.4 | 14, with searches | **28.6** | 13 |
+| `adverse`, two seeds, the second* | 54 | 80.4, 81.7 | **85.4, 85.7** | 80 | | 40, 42 |
+
+`pockets` has no result at full size.
 
 ## What stands in the way
 
@@ -67,6 +79,10 @@ Real processes with steps 1 to 5, an outage of 30 s, and one run each on 8 of 32
 
 The link carried 47 to 49 Mbit/s, but 44 in the 20 s in which every device sent one keep-alive. Each of those cost about 3 ms, because the server's
 acknowledgements queue behind the burst and cause retries. The target needs both them and the heartbeats in a window that has no burst, in both directions.
+
+At 15 Mbit/s the virtual site had suggested 234 s. It ended too early to show this: after 150 s, a restore copies the unsealed batches to the current ensemble, because two of
+their holders are gone (rule S6). The spare sent 29.6 MB during that pull instead of under 3, for 36 s, outside any turn. The copy protects saved writes, so it stays. Its bytes
+take 14 s, and turns would save its collisions. Before the pull, the tail takes 11 s, and ready follows 7.3 s after serving.
 
 ### `adverse`
 
