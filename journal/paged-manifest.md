@@ -58,8 +58,9 @@ The server encodes them again from its own files, which leaves the placer as it 
 
 - A seal copies the map of stripes, looks for unreachable ones, and stores all hashes in the value file: 3.2 MB at 100,000 stripes.
 - The driver lists the stripe directory, but at most every 5 ms for each stripe, unless a commit has erased values or unlisted 64 MB.
-- An audit collects the holder's expected fragments from all stripes, 4,096 in a step. The table above is from before that, and the status page then
-  computed the margin of every attachment.
+- An audit collects the holder's expected fragments from all stripes, 4,096 in a step. With that, one more run gave these longest steps, for 1,000 and
+  100,000 photos: 0.2 and 18 ms in a seal, 7 and 133 ms in an audit that unlists a fragment, 4 and 13 ms in a check, 8 and 19 ms in a scan, and under 1 ms for a status.
+  The 133 ms were not profiled; the publication plans the pages of a whole segment in one step.
 - A spare reads all subpages before it serves, beside the records: about 1.6 s of the link. Serving without them would need rule D2 and the record
   store to work with a partial manifest, and a verification in place needs their locations anyway.
 

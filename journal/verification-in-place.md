@@ -69,6 +69,6 @@ shortened 20 downloads only from about 60 s to 57 s at peak load. Granting them 
 
 ## Limits
 
-- An audit or an erasure that changes a remote stripe leaves its page without digests until the copy is complete. A second spare pulls that page first.
+- An audit or an erasure that changes a remote stripe leaves its page without digests. That page is copied next, and gets new ones; until then a second spare pulls it first.
 - A holder that leaves after its digest still counts. Checking again at the end would prove no more than one that leaves a second after the start of service.
 - A server that restarts on its own disk verifies in place too, and reads its files afterwards. Until then it makes no new backup of them.

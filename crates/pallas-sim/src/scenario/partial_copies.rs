@@ -1,8 +1,11 @@
 //! The copy that follows a rebuild which has left attachments on the devices.
 
+use std::time::Duration;
+
 use rand::Rng;
 
 use super::{Scenario, StageResult};
+use crate::settings::SERVER_COUNT;
 use crate::world::ServerNode;
 
 impl Scenario<'_> {
@@ -19,6 +22,9 @@ impl Scenario<'_> {
             return Ok(());
         }
         self.world.environment.print_trace(format_args!("stage: starting a partial copy"));
+        // An earlier spare would be a standby first, and prefetch the attachments (rules S2 and S9).
+        (0..SERVER_COUNT).for_each(|index| self.world.crash_server(index));
+        self.world.run_for(Duration::from_secs(7))?;
         self.replace_all_servers();
         self.wait_until("a spare is serving", |scenario| scenario.world.count_serving_servers() > 0)
     }

@@ -4,8 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use pallas_codec::hash::Hash;
+use pallas_wire::quorum::FAULT_BOUND;
+use pallas_wire::status::archive::RestorePolicy;
 use pallas_wire::stripe::Stripe;
 use pallas_wire::time::Instant;
+use rustc_hash::FxHashSet;
 
 use crate::archive::context::Context;
 use crate::archive::manifest::Manifest;
@@ -13,6 +16,8 @@ use crate::archive::placement::get_holder_group;
 use crate::membership::presence::DeviceRecord;
 
 pub(super) const SLICE_INTERVAL: Duration = Duration::from_millis(100);
+/// Just below the margin at which a stripe is verified in place.
+const UNDIGESTED_MARGIN: i32 = 2 * FAULT_BOUND as i32 - 1;
 
 /// The lower of two is copied first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -43,6 +48,9 @@ pub(super) struct CopyQueue {
     stripes: BTreeMap<usize, (Hash, Rank)>,
     /// Stripes of one rank are ordered by their holder group, so that a holder has fragments of many consecutive ones.
     order: BTreeSet<(Rank, u8, usize)>,
+    /// The attachments whose pages have lost their digests, as of the start of the pass. Another spare would have to pull
+    /// them first, until this server has them all and computes new digests.
+    undigested: FxHashSet<Hash>,
     /// Where the running pass over `stripes` continues.
     next_measured_index: usize,
     next_slice_at: Instant,
@@ -78,6 +86,11 @@ impl CopyQueue {
         if self.stripes.is_empty() || !context.is_due(self.next_slice_at) {
             return Vec::new();
         }
+        if self.next_measured_index == 0 {
+            let pages = manifest.iter_pages().filter(|_| manifest.restore_policy == RestorePolicy::Records);
+            let pages = pages.filter_map(|page| manifest.get_page(page.hash())).filter(|page| page.lacks_digests());
+            self.undigested = pages.flat_map(|page| &page.attachments).map(|stripe| stripe.hash()).collect();
+        }
         let slice = self.stripes.range(self.next_measured_index..).take(context.config.slice_stripe_count);
         let mut unlisted = Vec::new();
         for (index, (hash, rank)) in Vec::from_iter(slice.map(|(&index, &entry)| (index, entry))) {
@@ -85,7 +98,12 @@ impl CopyQueue {
             match manifest.get_stripe(hash) {
                 None => unlisted.extend(self.take_stripe(index).map(|(hash, _)| hash)),
                 Some(_) if rank == Rank::OnDisk => {}
-                Some(stripe) => self.insert_stripe(index, hash, Rank::measure(context, stripe)),
+                Some(stripe) => match Rank::measure(context, stripe) {
+                    Rank::Margin(margin) if self.undigested.contains(&hash) => {
+                        self.insert_stripe(index, hash, Rank::Margin(margin.min(UNDIGESTED_MARGIN)))
+                    }
+                    rank => self.insert_stripe(index, hash, rank),
+                },
             }
         }
         self.next_slice_at = context.now + SLICE_INTERVAL;

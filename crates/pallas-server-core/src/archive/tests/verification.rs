@@ -248,3 +248,25 @@ fn a_rebuild_that_frees_a_full_disk_keeps_its_attachments() {
     assert!(!site.live.files.stripes.contains_key(&DISK_FILLING_STRIPE));
     assert_eq!(list_local_attachments(&site), attachments);
 }
+
+#[test]
+fn a_page_that_loses_its_digests_during_the_copy_is_copied_first() {
+    let mut site =
+        Site::start_with(ArchiveConfig { max_page_stripes: 32, ..create_config() }, DEVICE_COUNT, 100_000_000);
+    site.live.attachment_interval = Some(1);
+    site.seal_stripes(12);
+    set_policy(&mut site, RestorePolicy::Records);
+    site.rebuild_from_devices();
+    let (hash, member) = (list_attachments(&site)[300], site.devices[0].member);
+    corrupt_stripe(&mut site, hash, 0..1);
+    site.archive.require_confirmation(site.now, &mut site.presence, &mut site.link, member);
+    site.run_until(|site| site.get_status().undigested_bytes > 0);
+    let pages = site.manifest().iter_pages().filter_map(|page| site.manifest().get_page(page.hash()));
+    let undigested =
+        Vec::from_iter(pages.filter(|page| page.lacks_digests()).flat_map(|page| page.attachments.clone()));
+
+    site.run_until(|site| undigested.iter().all(|stripe| site.live.files.stripes.contains_key(&stripe.hash())));
+
+    assert!(list_local_attachments(&site).len() < list_attachments(&site).len() / 2);
+    site.run_until(|site| site.get_status().undigested_bytes == 0);
+}
