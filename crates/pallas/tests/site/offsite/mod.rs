@@ -6,10 +6,14 @@ mod services;
 
 use std::fs;
 use std::path::PathBuf;
+use std::time::{Duration, Instant};
 
 use serde_json::json;
 
-use crate::copies::{flip_bit, force_recovery, format_offline_export, import_rows, start_new_devices, start_site};
+use crate::backups::find_photo_stripe;
+use crate::copies::{
+    delete_fragments, flip_bit, force_recovery, format_offline_export, import_rows, start_new_devices, start_site,
+};
 use crate::harness::{Node, Site, wait_for_value, wait_until};
 use crate::space::generate_photo;
 
@@ -147,4 +151,32 @@ fn a_bucket_of_another_site_or_kind_is_refused_and_reported() {
     });
     assert!(error.contains("holds another site"), "{error}");
     assert_eq!(list_files(site.get_path("cloud")), files);
+}
+
+/// Known issue: the uploader needs a value whose stripes are all on the server's disk.
+#[test]
+#[should_panic(expected = "the bucket lacks the write")]
+fn a_spare_closes_a_gap_in_the_bucket_before_it_has_every_attachment() {
+    const UPLOAD_TIMEOUT: Duration = Duration::from_secs(20);
+    let (mut site, mut primary, mut devices) = Site::start_with_server_arguments(7, "--seal-interval 1s");
+    let url = create_bucket(&site);
+    devices[0].save_attachment("patients/1/attachments/photo", generate_photo(70_000, 1));
+    site.run_command(&format!("backup --data-dir primary --output {url}"));
+    let gap_position = devices[0].save_write("PUT", "patients/1", &json!({}))["position"].as_u64();
+    wait_until("the write is sealed", || primary.get_status()["sealed_position"].as_u64() >= gap_position);
+    primary.kill();
+    // Without these fragments the spare's copy never ends. The bucket has the stripe already.
+    let photo_stripes = [find_photo_stripe(&site, "primary")];
+    devices.iter_mut().for_each(|device| delete_fragments(device, &photo_stripes));
+
+    let mut spare = site.create_server("spare", &format!("--seal-interval 1s --defer-attachments --backup-url {url}"));
+    spare.start();
+    let position = devices[0].save_write("PUT", "patients/2", &json!({}))["position"].as_u64();
+
+    let deadline = Instant::now() + UPLOAD_TIMEOUT;
+    wait_until("the write is uploaded", || {
+        let status = spare.get_status()["backup"]["offsite"].take();
+        assert!(Instant::now() < deadline, "the bucket lacks the write at {position:?}: {status}");
+        status["position"].as_u64() >= position
+    });
 }
