@@ -12,7 +12,7 @@ every later write by 6.4 s of a 50 Mbit/s link (computed).
 
 | Option | Verdict |
 |---|---|
-| Place the value as a stripe, and log a reference | Not built. It needs a manifest commit for each such write, and a rule for deleting values that were never logged. |
+| Place the value as a stripe, and log a reference | Only [for attachments](content-placement.md). It needs a rule for deleting values that were never logged. |
 | Chunks in consecutive batches (chosen) | Each batch carries 64 kB of its fragments beside other devices' writes. With 600 devices, their p99 rose from 166 to 205 ms during a 10 MB write. |
 
 ## Why it is safe
