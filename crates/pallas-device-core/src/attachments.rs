@@ -244,7 +244,8 @@ impl Device {
         Ok(Some(write_id))
     }
 
-    /// Ends the earlier uploads of the attachment that `change` puts or deletes.
+    /// Ends the earlier uploads of the attachment that `change` deletes. A put only suspends those in the background,
+    /// because it may still be cancelled.
     pub(super) fn supersede_uploads(
         &mut self,
         storage: &mut dyn Storage,
@@ -257,7 +258,11 @@ impl Device {
         let superseded =
             uploads.filter(|other| other.key.create_descriptor_key() == change.key && Some(*other) != own.as_ref());
         for attachment in Vec::from_iter(superseded.cloned()) {
-            _ = ClientError::split_storage_error(self.end_upload(storage, &attachment, time_ms))?;
+            if change.operation == Operation::Delete {
+                _ = ClientError::split_storage_error(self.end_upload(storage, &attachment, time_ms))?;
+            } else {
+                self.client.discard_sent_content(&attachment);
+            }
         }
         Ok(())
     }

@@ -2,6 +2,7 @@
 //! write waits for it.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 
 use bytes::Bytes;
 use pallas_codec::entry::{Operation, WriteId, WritePosition};
@@ -57,6 +58,11 @@ struct BackgroundUpload {
 impl BackgroundUpload {
     fn iter_offsets(&self) -> impl Iterator<Item = usize> + use<> {
         (self.next_offset..self.attachment.size).step_by(ATTACHMENT_CHUNK_BYTES)
+    }
+
+    /// Returns the first write of the descriptor after the placeholder, which is at `index`.
+    fn find_replacing_write(&self, index: u64, outbox: &Outbox) -> Option<u64> {
+        outbox.keys.find_by_key(&self.attachment.key.create_descriptor_key(), index).next()
     }
 
     /// Returns `None` if the chunk at `offset` travels in its write, or is lost.
@@ -125,9 +131,27 @@ impl BackgroundUploads {
         self.0.values().map(|upload| (&upload.attachment, upload.attachment.size - upload.next_offset))
     }
 
+    /// Iterates over the uploads that no later one of the same name suspends. They resume if that is cancelled.
+    fn iter_active(&self, outbox: &Outbox) -> impl Iterator<Item = (u64, &BackgroundUpload)> {
+        self.0.iter().map(|(&index, upload)| (index, upload)).filter(|&(index, upload)| {
+            upload.find_replacing_write(index, outbox).is_none()
+                && self.0.range(index + 1..).all(|(_, later)| later.attachment.key != upload.attachment.key)
+        })
+    }
+
+    fn find_next_index(&self, outbox: &Outbox) -> Option<u64> {
+        self.iter_active(outbox).next().map(|(index, _)| index)
+    }
+
+    pub fn find_active_upload(&self, outbox: &Outbox, key: &AttachmentKey) -> Option<&Attachment> {
+        let (&index, upload) = self.0.iter().rfind(|(_, upload)| upload.attachment.key == *key)?;
+        upload.find_replacing_write(index, outbox).is_none().then_some(&upload.attachment)
+    }
+
     /// Iterates over the content that has no write yet, in the order in which it gets one.
-    pub fn iter_contents(&self) -> impl Iterator<Item = ChunkSummary> {
-        self.0.values().flat_map(|upload| upload.iter_offsets().filter_map(|offset| upload.find_content(offset)))
+    pub fn iter_contents(&self, outbox: &Outbox) -> impl Iterator<Item = ChunkSummary> {
+        self.iter_active(outbox)
+            .flat_map(|(_, upload)| upload.iter_offsets().filter_map(|offset| upload.find_content(offset)))
     }
 
     /// Deletes the upload with `upload_id`, and its chunks that have no write.
@@ -174,10 +198,30 @@ impl Client {
         result
     }
 
+    /// Ends the uploads that a saved write of this device has replaced.
+    pub(super) fn end_replaced_uploads(&mut self, storage: &mut dyn Storage) -> Result<(), StorageError> {
+        let replaced = self.background.0.iter().filter(|&(&index, upload)| {
+            upload
+                .find_replacing_write(index, &self.outbox)
+                .is_some_and(|index| index < self.outbox.pending_indexes().start)
+        });
+        for (attachment, time_ms) in
+            Vec::from_iter(replaced.map(|(_, upload)| (upload.attachment.clone(), upload.row.time_ms)))
+        {
+            // If this write does not fit, the upload expires instead.
+            let result = self
+                .discard_upload(storage, &attachment)
+                .and_then(|deletion| self.submit_changes(storage, vec![deletion], time_ms, None));
+            _ = ClientError::split_storage_error(result)?;
+        }
+        Ok(())
+    }
+
     /// Appends the writes of the chunks that are placed. The last write of an upload is its completion.
     pub(super) fn advance_background_uploads(&mut self, storage: &mut dyn Storage) -> Result<(), StorageError> {
         while let Some(session) = self.session.as_ref().filter(|session| session.is_serving())
-            && let Some(mut entry) = self.background.0.first_entry()
+            && let Some(index) = self.background.find_next_index(&self.outbox)
+            && let Entry::Occupied(mut entry) = self.background.0.entry(index)
         {
             let (upload, content_upload) = (entry.get(), &session.upload.content);
             let (offset, content) = (upload.next_offset, upload.find_content(upload.next_offset));

@@ -349,6 +349,7 @@ impl Client {
         self.update_follows(now, storage)?;
         let read_deadline = self.expire_reads(now, storage)?;
         let subscription_read_deadline = self.finish_subscription_reads(now, storage)?;
+        self.end_replaced_uploads(storage)?;
         let release_deadline = self.release_sealed_writes(storage)?.then_some(now);
         self.advance_background_uploads(storage)?;
         self.send_content(storage)?;

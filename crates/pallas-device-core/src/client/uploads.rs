@@ -49,7 +49,7 @@ impl Client {
             }
             if unsent.is_empty() && !is_inquiring && outbox.indexes().end <= end_index {
                 let mut byte_count = offered_bytes + content.sum_sent_bytes();
-                let waiting = background.iter_contents().filter(|(id, _)| !content.is_sent(id));
+                let waiting = background.iter_contents(outbox).filter(|(id, _)| !content.is_sent(id));
                 unsent.extend(waiting.take_while(|(_, size)| {
                     byte_count += size;
                     byte_count <= WINDOW_BYTES
@@ -101,12 +101,7 @@ impl Client {
     /// Returns the background upload of the attachment `key`, until its completion is in the outbox.
     pub fn find_background_upload(&self, key: &AttachmentKey) -> Option<Attachment> {
         self.access.check(|access| access.can_get_key(&key.create_descriptor_key())).ok()?;
-        self.background
-            .iter_uploads()
-            .map(|(attachment, _)| attachment)
-            .filter(|other| other.key == *key)
-            .last()
-            .cloned()
+        self.background.find_active_upload(&self.outbox, key).cloned()
     }
 
     /// Returns the chunk at `offset` of a background upload, if the store still has it.
@@ -145,9 +140,17 @@ impl Client {
         }
         self.overlay = Default::default();
         self.background.remove_upload(storage, &attachment.upload_id)?;
-        if let Some(session) = &mut self.session {
-            session.upload.content.discard_chunks(|chunk_id| chunk_id.starts_with(&deletion.key.id));
-        }
+        self.discard_sent_content(attachment);
         Ok(deletion)
+    }
+
+    /// Takes the chunks of `attachment` that have no write out of the window of sent content.
+    pub(crate) fn discard_sent_content(&mut self, attachment: &Attachment) {
+        if let Some(session) = &mut self.session {
+            let prefix = attachment.create_progress_key().id;
+            let is_unwritten =
+                |chunk_id: &str| chunk_id.starts_with(&prefix) && self.outbox.find_chunk_owner(chunk_id).is_none();
+            session.upload.content.discard_chunks(is_unwritten);
+        }
     }
 }

@@ -171,6 +171,33 @@ fn a_background_photo_outlasts_a_restart_unless_it_is_cancelled_replaced_or_eras
 }
 
 #[test]
+fn a_background_photo_is_saved_if_its_replacement_is_cancelled_and_else_is_never_sent() {
+    let (_site, _primary, devices) = Site::start(7);
+    let author = &devices[1];
+    author.save_attachment(PHOTO_KEY, "earlier".into());
+    set_suspended(author, true);
+    let cases = [("background=true", true), ("", true), ("background=true", false), ("", false)];
+    let get_key = |index: usize| format!("patients/ada/attachments/{index}");
+    for (index, (query, is_cancelled)) in cases.into_iter().enumerate() {
+        enqueue_photo(author, &get_key(index), "background=true", generate_photo(300_000, 1));
+        enqueue_photo(author, &get_key(index), query, generate_photo(400_000, 2));
+        let is_replacement = |upload: &Value| upload["name"] == index.to_string() && upload["size"] != 300_000;
+        let replacement = list_uploads(author).into_iter().find(is_replacement).unwrap();
+        assert!(!is_cancelled || cancel_upload(author, &replacement) == 200);
+    }
+
+    set_suspended(author, false);
+
+    wait_until("the author has uploaded all", || list_uploads(author).is_empty());
+    for (index, (_, is_cancelled)) in cases.into_iter().enumerate() {
+        let expected = if is_cancelled { generate_photo(300_000, 1) } else { generate_photo(400_000, 2) };
+        assert!(devices[0].read_attachment(&get_key(index)) == Some(expected), "{index}");
+    }
+    // Only the last write of the cancelled ordinary upload.
+    assert_eq!(author.send_get("/v1/writes?state=rejected").1["items"].as_array().unwrap().len(), 1);
+}
+
+#[test]
 fn a_background_photo_that_exceeds_the_store_is_refused_and_leaves_nothing() {
     let (_site, _primary, devices) = Site::start_with_arguments(7, "--seal-interval 1s", "--storage-cap 8MB");
     set_suspended(&devices[0], true);
