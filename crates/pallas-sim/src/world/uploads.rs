@@ -10,6 +10,7 @@ use pallas_wire::holder_message::HolderRequest;
 use pallas_wire::ids::Epoch;
 use pallas_wire::message::{ServerBody, ServerMessage};
 use pallas_wire::query::MAX_PAGE_ITEMS;
+use pallas_wire::quorum::FAULT_BOUND;
 use pallas_wire::stripe::FragmentId;
 use pallas_wire::write::{Change, Write};
 use rand::Rng;
@@ -153,7 +154,7 @@ fn list_pending_upload_writes(machine: &Device, storage: &dyn Storage) -> Result
 }
 
 impl World {
-    /// Requires that no server has a fragment deleted that a saved, unsealed write names (rule A2).
+    /// Requires that a server's deletions leave k + f of the fragments that a saved, unsealed write names (rule A2).
     pub(super) fn observe_content(&mut self, effect: &Effect) {
         match effect {
             Effect::Store {
@@ -177,7 +178,16 @@ impl World {
                         && ids.contains(id)
                         && unsealed.unwrap_or_default().iter().any(|entry| entry.write_id == *write_id)
                 };
-                let is_safe = !self.history.uploads.named_fragments.iter().any(is_needed);
+                let deleted = Vec::from_iter(self.history.uploads.named_fragments.iter().copied().filter(is_needed));
+                let named = &mut self.history.uploads.named_fragments;
+                named.retain(|fragment| !deleted.contains(fragment));
+                // A holder whose store was damaged has a new id, so its fragment is unlisted.
+                let is_safe = deleted.iter().all(|(_, id, write_id)| {
+                    let remaining = named.iter().filter(|(own_epoch, other, other_write_id)| {
+                        (own_epoch, other.stripe, other_write_id) == (epoch, id.stripe, write_id)
+                    });
+                    remaining.count() >= usize::from(id.data_count) + FAULT_BOUND
+                });
                 self.environment.require(
                     Check::Rule("A2"),
                     is_safe,
