@@ -179,6 +179,9 @@ impl<'a, S: QuerySource + ?Sized> ErasurePlanner<'a, S> {
             if last.operation == Operation::Delete && last.outcome.is_effective() {
                 return Ok(true);
             }
+            if self.has_placeholder(&last)? {
+                return Ok(false);
+            }
             let clocks = match &mut clocks {
                 Some(clocks) => clocks,
                 unread => unread.insert(Clocks::read(self.log, context)?),
@@ -194,6 +197,14 @@ impl<'a, S: QuerySource + ?Sized> ErasurePlanner<'a, S> {
         // An upload may be resumed before its marker is logged. A survey adds the chunks of those that were not.
         plan.keys.retain(is_progress_key);
         Ok(ErasurePlan { preconditions, ..plan })
+    }
+
+    /// Returns whether `progress` is of a background upload, which the later writes of its store overtake (rule A4).
+    fn has_placeholder(&self, progress: &LogEntry) -> Result<bool, S::Error> {
+        let Some(upload) = Attachment::parse(&progress.key, &progress.value) else { return Ok(false) };
+        let history = self.read_history(&upload.key.create_placeholder_key())?;
+        let mut placeholders = history.iter().filter_map(|entry| Attachment::parse(&entry.key, &entry.value));
+        Ok(placeholders.any(|placeholder| placeholder.upload_id == upload.upload_id))
     }
 
     /// Returns whether the write of the `progress` record also has the last chunk that it counts.

@@ -4,7 +4,7 @@ use pallas_codec::entry::{Operation, ProducerId, WriteId};
 use pallas_wire::erasure::ErasureTarget;
 use pallas_wire::write::Change;
 
-use super::test_log::{TestLog, create_key, create_photo_changes};
+use super::test_log::{TestLog, create_key, create_photo, create_photo_changes};
 use super::{AgeContext, ErasurePlanner};
 
 fn create_visit() -> Vec<Change> {
@@ -114,6 +114,16 @@ fn only_a_later_write_of_the_same_store_shows_that_an_upload_is_abandoned() {
     ] {
         assert_eq!(count_abandoned_uploads(&log, log.get_age_context()), expected, "{description}");
     }
+}
+
+#[test]
+fn a_later_write_does_not_show_that_a_background_upload_is_abandoned() {
+    let mut log = create_upload(false, increment_sequence);
+    let upload = create_photo("unfinished");
+
+    log.save_changes(vec![upload.create_change(upload.key.create_placeholder_key())]);
+
+    assert_eq!(count_abandoned_uploads(&log, log.get_age_context()), 0);
 }
 
 #[test]
