@@ -4,5 +4,5 @@ Case `upload_leaves_no_space_offline`. A model developer suspected it, and a uni
 
 - **Symptom.** If the server was lost during an attachment larger than the outbox, the device soon refused even small writes.
 - **Cause.** Saved parts stay in the outbox until their seal, and they had filled it.
-- **Fix.** Online, a part waits for a seal unless it leaves an eighth of its upload's space. Offline, an attachment may still use all of it.
-- **Test.** `the_saved_parts_of_an_upload_leave_space_for_offline_writes`.
+- **Fix.** The content of attachments leaves half of the outbox's share to records (rule B1).
+- **Test.** `a_phone_with_waiting_photos_accepts_records_and_saves_them_after_a_cancellation`.

@@ -181,7 +181,8 @@ fn a_background_photo_is_saved_if_its_replacement_is_cancelled_and_else_is_never
     for (index, (query, is_cancelled)) in cases.into_iter().enumerate() {
         enqueue_photo(author, &get_key(index), "background=true", generate_photo(300_000, 1));
         enqueue_photo(author, &get_key(index), query, generate_photo(400_000, 2));
-        let is_replacement = |upload: &Value| upload["name"].as_str() == Some(&index.to_string()) && upload["size"] != 300_000;
+        let is_replacement =
+            |upload: &Value| upload["name"].as_str() == Some(&index.to_string()) && upload["size"] != 300_000;
         let replacement = list_uploads(author).into_iter().find(is_replacement).unwrap();
         assert!(!is_cancelled || cancel_upload(author, &replacement) == 200);
     }
