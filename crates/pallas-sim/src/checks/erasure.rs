@@ -7,7 +7,10 @@ use pallas_codec::entry::{LogEntry, Operation, RecordKey, WriteId, WritePosition
 use pallas_model::erasure::ErasureIndex;
 use pallas_model::record::LogReader;
 use pallas_server_core::annotation::is_generated_by_salvage;
-use pallas_wire::collection::{ERASURE_COLLECTION, ORIGIN_COLLECTION, UNLISTED_COLLECTIONS, get_owning_collection};
+use pallas_wire::attachment::create_descriptor_prefix;
+use pallas_wire::collection::{
+    CHUNK_COLLECTION, ERASURE_COLLECTION, ORIGIN_COLLECTION, UNLISTED_COLLECTIONS, get_owning_collection,
+};
 use pallas_wire::erasure::ErasureMarker;
 
 use super::uploads::{IssuedUpload, is_erasable_upload_key};
@@ -156,7 +159,14 @@ impl ErasureMonitor {
 
     /// Returns false if `entry` was issued after every erasure of its record in any branch.
     fn may_precede_erasure(&self, entry: &LogEntry) -> bool {
-        let erasures = self.served_at.iter().filter(|(id, _)| self.marker_writes[id] == entry.key);
+        // The id of a chunk does not name its record.
+        let is_attached = |key: &RecordKey| {
+            is_erasable_upload_key(&entry.key)
+                && (entry.key.collection == CHUNK_COLLECTION
+                    || entry.key.id.starts_with(&create_descriptor_prefix(&key.collection, &key.id)))
+        };
+        let is_erased = |key: &RecordKey| *key == entry.key || is_attached(key);
+        let erasures = self.served_at.iter().filter(|(id, _)| is_erased(&self.marker_writes[id]));
         self.issued_at.get(&entry.write_id).map(|&(_, time)| time) < erasures.map(|(_, &time)| time).max()
     }
 
