@@ -166,11 +166,10 @@ impl Layout {
         }
     }
 
-    /// Returns how many of the n fragments of `stripe` the stable devices hold. With a lower n they keep a larger share, so
-    /// that they still suffice alone.
+    /// Returns how many of the n fragments of `stripe` the stable devices hold. They have as many of an attachment as of
+    /// records, so that they still suffice alone.
     pub fn get_stable_count(&self, stripe: &Stripe) -> usize {
-        let max_count = if stripe.is_attachment { self.get_target_count(stripe) * 5 / 11 } else { usize::MAX };
-        get_stable_target(self.get_record_target_count(stripe)).min(max_count)
+        get_stable_target(self.get_record_target_count(stripe)).min(self.get_target_count(stripe))
     }
 
     /// Returns the n that `stripe` has if it holds records.

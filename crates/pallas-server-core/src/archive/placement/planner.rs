@@ -323,7 +323,7 @@ impl Planner {
         }
         allocation.fill_class(|device| device.is_stable, stable_target, data_count);
         if may_be_colocated {
-            let mobile_target = stable_target.max(data_count);
+            let mobile_target = stable_target.min(target_count - stable_target).max(data_count);
             allocation.fill_class(|device| !device.is_stable, mobile_target, data_count);
         }
         allocation.fill(|_| true, target_count, 1);
