@@ -79,7 +79,7 @@ def run_database(kind: str, root: Path, cores: str) -> Iterator[str]:
         if user:
             root.chmod(0o755)
             shutil.chown(directory, user)
-        initialize = ["initdb", "-D", directory, "-U", "pallas", "-A", "trust", "-E", "UTF8", "--no-locale"]
+        initialize: list[Any] = ["initdb", "-D", directory, "-U", "pallas", "-A", "trust", "-E", "UTF8", "--no-locale"]
         subprocess.run(initialize, user=user, check=True, capture_output=True)
         host, port = allocate_address().split(":")
         command = ["taskset", "-c", cores, "postgres", "-D", directory, "-h", host, "-p", port, "-k", ""]
@@ -142,7 +142,9 @@ class Fleet(LocalSite):
         return command + [self.root / f"{name}.credential" for name in names]
 
 
-def send_writes(generator: list[Any], devices: list[tuple[str, Path]], writes_per_second: float, duration: float) -> None:
+def send_writes(
+    generator: list[Any], devices: list[tuple[str, Path]], writes_per_second: float, duration: float
+) -> None:
     """Send a trace at a fixed rate. Each record has one device, given by its address and data directory."""
     connections = [http.client.HTTPConnection(address) for address, _ in devices]
     tokens = [(directory / "http-token").read_text().strip() for _, directory in devices]
@@ -286,7 +288,7 @@ def measure_first_load(fleet: Fleet, options: argparse.Namespace) -> None:
 
     def load_database(kind: str, cores: str) -> None:
         with run_database(kind, fleet.root, cores) as url:
-            start, phases = time.monotonic(), {}
+            start, phases = time.monotonic(), dict[str, int]()
             follower = subprocess.Popen([*fleet.format_follower(["site"], url, cores), "--once"])
             while not (result := os.wait4(follower.pid, os.WNOHANG))[0]:
                 for records, changes in run_query(url, "SELECT position, history_position FROM pallas_sites"):
