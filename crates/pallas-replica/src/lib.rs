@@ -64,7 +64,13 @@ impl Follower {
     /// Repeats every failed step, and returns only if no site's bucket accepts the first request.
     pub fn follow(&mut self) -> Result<std::convert::Infallible> {
         let mut refusals = self.map_sites(|_, name, log| {
-            let is_lasting = |error: &OffsiteError| !matches!(error, OffsiteError::Unreachable { .. });
+            // An I/O error of a directory is how the outage of a network file system shows.
+            let is_lasting = |error: &OffsiteError| {
+                !matches!(
+                    error,
+                    OffsiteError::Unreachable { .. } | OffsiteError::Refused { url: BucketUrl::File(_), .. }
+                )
+            };
             log.refresh_catalog()
                 .err()
                 .filter(is_lasting)
