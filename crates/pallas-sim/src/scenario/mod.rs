@@ -159,6 +159,13 @@ impl Scenario<'_> {
         );
         self.world.history.waive_writes(|id, _, _| blocked.contains(&id));
         let branch = self.get_branch();
+        // Each client has just had a write saved, so a background upload has appended its pending ones since.
+        let clients = self.list_clients(&self.assess_stores().list_surviving_devices());
+        let queued = clients.iter().flat_map(|&index| self.world.devices[index].storage.list_outbox());
+        let is_late =
+            |id: &_| !self.world.history.uploads.issued.is_empty() && !self.world.history.is_logged(branch, *id);
+        let late = Vec::from_iter(queued.filter(is_late));
+        self.world.history.waive_writes(|id, _, _| late.contains(&id));
         self.world.history.check_completeness(&mut self.world.environment, branch);
         Ok(self.world.run_for(Duration::ZERO)?)
     }

@@ -163,6 +163,7 @@ impl World {
             } => {
                 for admitted in writes {
                     let Some(stripe) = admitted.content.as_ref().map(|reference| &reference.stripe) else { continue };
+                    self.monitor.archive.record_stripes(epoch.branch(), &[stripe.content], Vec::new());
                     let ids = stripe.locations.iter().map(|location| stripe.get_fragment_id(location.index));
                     self.history.uploads.named_fragments.extend(ids.map(|id| (*epoch, id, admitted.write.id)));
                 }
