@@ -26,6 +26,23 @@ was 98 s. Photos that waited for space filled the whole outbox.
 A successor waits for content only after it has committed the restore point. Waiting before left the tail without its
 margin for as long as a holder of one photo was absent; the simulator found that.
 
+## Evidence
+
+Share of rebuilds that start at once, from `pallas-placement-sim --devices 150 --days 7 --samples 500 --daily-photos 20
+--history 300MB --scan-seconds 1800`, one run each. Larger sites, longer runs and other expansions are not measured.
+
+| Expansion | No stable device | 5 | 12 |
+|---|--:|--:|--:|
+| 4, as records | 81.4% | 99.6% | 100% |
+| 2.75 (chosen) | 81.4% | 99.6% | 100% |
+
+In that run the stable devices had fewer fragments of a photo, and with five of them `pallas check` passed in 215 samples
+instead of 493. They now have as many as of records, and only the other devices have fewer.
+
+One run of 40 s of `scenarios/photo-uploads.toml` on an overloaded host: other writes were saved in 143 ms (p50) and 612 ms (p99).
+The link carried 1.1 of the 5 photos a second, and the others waited. On that site of 150 devices k is 12 and n is 39, so a
+byte crosses the link 4.2 times, and about 4.6 times with headers and losses. With k = 24 it is 3.75 times (computed).
+
 ## Limits
 
 - A pack keeps the bytes of a chunk whose write was never logged for up to 30 s, or until its seal.
