@@ -57,8 +57,10 @@ pull. Otherwise the first seconds of a rebuild, with few devices connected, woul
 | Class shares, and 32 MB in flight instead of 16 stripes | 3.2 MB/s | 1.2 MB/s |
 | Stripes in the order of their holder group, and the turns of a backlog on an idle link | 4.6 MB/s | |
 
-The two changes of the second row were not measured apart. On the idle link, the copy's own turns of 20 ms caused the queue to which its class yields. The best
-10 s now carry 42 Mbit/s, like a rebuild, and the worst 33. At peak load the requests alone take over half of the airtime, and with the copy it is 86 to 89%.
+The two changes of the second row were not measured apart, and **only the first is in the product**. The second was not measured with the slots of
+hidden stations, which came later. To repeat it, run `git apply -3 experiments/copy-share/idle-link.patch`, and then the scenario with its options for an idle site.
+On the idle link, the copy's own turns of 20 ms caused the queue to which its class yields. The best
+10 s with both carry 42 Mbit/s, like a rebuild, and the worst 33. At peak load the requests alone take over half of the airtime, and with the copy it is 86 to 89%.
 In a run with the load, the p99 time to saved during the copy was 1.8 s, on a machine that also gave 1.3 s before the fault.
 
 The order is by the margin on the connected, confirmed holders, measured again in slices. The server's scrub used to ask for remote stripes too, as if a read
@@ -66,6 +68,12 @@ needed them, which would have overridden that order.
 
 A read of a remote photo takes 1 to 3 s for each chunk, because its 24 fragments are 24 small turns. Giving them the interactive class, without filling them with the copy,
 shortened 20 downloads only from about 60 s to 57 s at peak load. Granting them together would be the next step.
+
+## Simulation
+
+Of 1,000 seeds with `--erasures`, 70 verified attachments in place, 18 met a wrong digest, and 61 lost a server during its copy. 25 merged, 13 erased, 3 had a store
+damaged and 3 a flood during one. None broke a rule of partial copies. At first almost no copy was partial, because the spare had been a standby and prefetched everything.
+A mutation that accepts every digest fails only about 1 seed in 300, so the listed one drops the margin instead.
 
 ## Limits
 

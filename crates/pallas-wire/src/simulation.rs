@@ -63,8 +63,8 @@ pub enum Mutation {
     NoTailCopy,
     /// S7: the server serves before every stripe is verified.
     ServeBeforeVerification,
-    /// S11: every digest counts as matching.
-    TrustAnyDigest,
+    /// S11: a stripe is verified in place without a margin.
+    NoVerifiedMargin,
     /// D2: tail fragments are deleted up to the saved position instead of the sealed one.
     TrimUnsealedTail,
     /// D1: the deletion floor does not protect unfinished placements.

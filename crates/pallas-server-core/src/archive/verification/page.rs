@@ -35,7 +35,8 @@ impl FragmentCounts {
 
     /// Returns whether the holders have `required_count` fragments after the loss of any [`REQUIRED_MARGIN`] of them.
     fn has_margin(&self, required_count: usize) -> bool {
-        self.total - self.largest.iter().sum::<usize>() >= required_count
+        let lost_count: usize = self.largest.iter().filter(|_| !Mutation::NoVerifiedMargin.is_enabled()).sum();
+        self.total - lost_count >= required_count
     }
 }
 
@@ -166,9 +167,7 @@ impl PageVerification {
         let share = self.shares.get_mut(&holder).expect("`holder` has fragments in the page");
         share.state = match digest {
             None => ShareState::Unrequested,
-            Some(digest) if digest == share.expected_digest || Mutation::TrustAnyDigest.is_enabled() => {
-                ShareState::Matching
-            }
+            Some(digest) if digest == share.expected_digest => ShareState::Matching,
             Some(_) => ShareState::Mismatching,
         };
         share.state
