@@ -46,6 +46,7 @@ fn classify_packet(payload: &[u8]) -> &'static str {
         0 => ["discovery"; 2],
         1 => ["exchange", "EXCHANGE"],
         2 => ["burst", "BURST"],
+        3 => ["gate"; 2],
         0x80.. => ["handshake"; 2],
         _ => ["quic", "QUIC"],
     };

@@ -3,11 +3,11 @@
 use std::ops::Range;
 use std::time::Duration;
 
-const BEACON_INTERVAL: Duration = Duration::from_micros(102_400);
+pub const BEACON_INTERVAL: Duration = Duration::from_micros(102_400);
 /// The access point sends broadcasts after every third beacon.
 const DTIM_PERIOD: u32 = 3;
 /// The radio dozes after this long without a packet.
-const ACTIVE_TIMEOUT: Duration = Duration::from_millis(200);
+pub const ACTIVE_TIMEOUT: Duration = Duration::from_millis(200);
 
 #[derive(Debug, Default)]
 pub struct PhoneRadio {
@@ -17,7 +17,7 @@ pub struct PhoneRadio {
     active_period: Range<Duration>,
 }
 
-fn round_up_time(time: Duration, interval: Duration) -> Duration {
+pub fn round_up_time(time: Duration, interval: Duration) -> Duration {
     interval * time.as_micros().div_ceil(interval.as_micros()) as u32
 }
 

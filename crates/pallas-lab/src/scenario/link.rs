@@ -26,6 +26,8 @@ pub enum MediumKind {
     Fifo,
     /// An 802.11n cell, in which the stations and the access point contend for the channel.
     Wifi,
+    /// Like [`Self::Wifi`], with RTS on retries, rate fallback, capture, and the Null frames of power save.
+    Mixed,
 }
 
 #[derive(Clone, Debug, PartialEq, Deserialize)]
@@ -120,7 +122,7 @@ impl LinkConfig {
 
     /// Returns whether radios contend for the channel. An unlimited rate makes any medium ideal.
     pub fn has_contention(&self) -> bool {
-        self.medium == MediumKind::Wifi && self.rate != BitRate::UNLIMITED
+        self.medium != MediumKind::Fifo && self.rate != BitRate::UNLIMITED
     }
 }
 

@@ -23,7 +23,7 @@ use crate::checker::IndexedField;
 pub use app::CollectionShare;
 pub use event::{Action, Backlog, DeviceAction, Event, Selection, SelectorKeyword, SelectorTerm, ServerAction};
 pub use fleet::{Fleet, SiteSpec};
-pub use link::{LinkConfig, LossScope};
+pub use link::{LinkConfig, LossScope, MediumKind};
 pub use units::{BitRate, Interval, TimeOffset};
 
 /// A device's name is this prefix and its number.

@@ -51,7 +51,9 @@ impl DialFields {
     pub fn record_request(self, socket: &SharedSocket) -> Option<SlotRequest> {
         let Self::Request { had_hidden_stations, slot } = self else { return None };
         let mut link_state = socket.link_state.lock();
-        link_state.hidden_hint_count += u64::from(had_hidden_stations);
+        // An idle device may remember a verdict that has long ended, so the others outvote it.
+        link_state.hidden_hint_count =
+            link_state.hidden_hint_count.saturating_add_signed(if had_hidden_stations { 1 } else { -1 });
         slot.filter(|_| link_state.policy.frame.is_some() && !link_state.policy.spacing.is_zero())
     }
 

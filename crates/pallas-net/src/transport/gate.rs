@@ -242,9 +242,10 @@ impl Gate {
         cost.get_airtime((byte_count + FRAME_OVERHEAD_BYTES) as u64)
     }
 
-    /// Returns whether even the short packets of this device collide for milliseconds.
+    /// Returns whether even the short packets of this device collide for milliseconds. An unmeasured device
+    /// assumes so, unless its site is too crowded for that.
     fn is_very_slow(&self) -> bool {
-        self.cost.is_some_and(|cost| cost >= ByteCost::from(MIN_VERY_SLOW_COST))
+        self.cost.map_or(self.caution_start.is_none(), |cost| cost >= ByteCost::from(MIN_VERY_SLOW_COST))
     }
 
     fn get_pace_factor(&self) -> f64 {

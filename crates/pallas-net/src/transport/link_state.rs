@@ -46,8 +46,10 @@ pub struct LinkState {
     pub origin: Instant,
     cells: BTreeMap<CellId, CellState>,
     pub burst_loss: f64,
+    /// The number of packets that `burst_loss` counts as.
+    loss_sample_count: f64,
     packets_per_second: f64,
-    /// How many dial requests have reported that their last server had hidden stations.
+    /// How many dial requests have reported that their last server had hidden stations, less the others.
     pub hidden_hint_count: u64,
     /// On a device: whether a path has dropped the full packets of a burst.
     pub has_narrow_path: bool,
@@ -64,6 +66,7 @@ impl Default for LinkState {
             origin: Instant::now(),
             cells: BTreeMap::new(),
             burst_loss: f64::from(conditions.loss_per_mille) / 1000.0,
+            loss_sample_count: LOSS_AVERAGING_COUNT,
             packets_per_second: conditions.packets_per_second.into(),
             hidden_hint_count: 0,
             has_narrow_path: false,
@@ -87,6 +90,10 @@ impl LinkState {
                 Some(frame) if previous.frame == Some(frame) => state.calendar.remove_past_frames(frame, now),
                 _ => state.calendar = SlotCalendar::default(),
             }
+        }
+        // A higher noise may be what has caused the verdict, and the renewal compares with it.
+        if previous.spacing.is_zero() && !plan.policy.spacing.is_zero() {
+            self.loss_sample_count = LOSS_AVERAGING_COUNT / 10.0;
         }
         let has_new_frame = previous.frame.is_none() && plan.policy.frame.is_some();
         !plan.policy.spacing.is_zero() && (previous.spacing.is_zero() || has_new_frame)
@@ -115,7 +122,8 @@ impl LinkState {
     }
 
     pub fn record_burst(&mut self, packet_count: usize, lost_count: usize, packets_per_second: Option<f64>) {
-        let weight = packet_count as f64 / (packet_count as f64 + LOSS_AVERAGING_COUNT);
+        let weight = packet_count as f64 / (packet_count as f64 + self.loss_sample_count);
+        self.loss_sample_count = LOSS_AVERAGING_COUNT.min(self.loss_sample_count + packet_count as f64);
         self.burst_loss += weight * (MAX_LOSS.min(lost_count as f64 / packet_count.max(1) as f64) - self.burst_loss);
         if let Some(rate) = packets_per_second {
             self.packets_per_second += (rate - self.packets_per_second) / RATE_AVERAGING_COUNT;

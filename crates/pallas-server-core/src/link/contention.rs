@@ -26,6 +26,10 @@ const TRIAL_DURATION: Duration = Duration::from_secs(30);
 const RENEWAL_LEAD: Duration = Duration::from_secs(1);
 const MIN_CONTENDED_LOSS: f64 = 0.025;
 const LOSS_AVERAGING_COUNT: f64 = 50.0;
+/// Many stations that hear each other lose packets too, in an overload that a pace ends within the first time. So a
+/// crowded site starts with a trial, and gets frames if the evidence recurs before the second.
+const OVERLOAD_DURATION: Duration = Duration::from_secs(4);
+const SUSPICION_LIFETIME: Duration = Duration::from_secs(120);
 /// A new server takes over the verdict of the last one from this many devices.
 const MIN_HINT_COUNT: u64 = 3;
 /// The state of a cell without packets is discarded after this time.
@@ -48,6 +52,7 @@ const MAX_PACE_PER_DEVICE: Duration = Duration::from_millis(4);
 #[derive(Clone, Copy)]
 pub(super) struct SiteShape {
     pub cell_device_count: usize,
+    pub is_crowded: bool,
     pub is_restoring: bool,
 }
 
@@ -132,6 +137,20 @@ impl Contention {
                 cell.pace = if is_hidden { cell.pace } else { cell.pace.max(INITIAL_PACE) };
             }
         }
+        if has_evidence
+            && !is_hidden
+            && site.is_crowded
+            && !site.is_restoring
+            && load.hidden_hint_count < MIN_HINT_COUNT
+        {
+            has_evidence = self
+                .hidden_until
+                .is_some_and(|time| (time + OVERLOAD_DURATION..time + SUSPICION_LIFETIME).contains(&now));
+            if self.hidden_until.is_none_or(|time| now >= time + SUSPICION_LIFETIME) {
+                tracing::info!("many packets are lost, so the requests of devices are paced");
+                (self.hidden_until, self.verdict_lifetime) = (Some(now), Duration::ZERO);
+            }
+        }
         if has_evidence && !is_hidden {
             tracing::info!("some devices cannot hear each other, so their packets are paced");
             let has_trial_failed =
@@ -156,7 +175,7 @@ mod tests {
     use super::*;
 
     const CELLS: [CellId; 2] = [CellId::Frequency(2412), CellId::Frequency(2437)];
-    const SITE: SiteShape = SiteShape { cell_device_count: 400, is_restoring: false };
+    const SITE: SiteShape = SiteShape { cell_device_count: 400, is_crowded: false, is_restoring: false };
     const CLEAN: PacketCounts = PacketCounts { total: 100, lost: 2, late: 0 };
     const COLLAPSING: PacketCounts = PacketCounts { total: 100, lost: 30, late: 40 };
 
@@ -192,6 +211,19 @@ mod tests {
         assert!(contention.has_hidden_stations(now + 4 * MIN_VERDICT_LIFETIME));
         let now = record_seconds(&mut contention, 21..200, [CLEAN; 2], false);
         assert!(!contention.is_pacing(now));
+    }
+
+    #[test]
+    fn a_crowded_site_gets_frames_only_if_the_pace_does_not_end_its_losses() {
+        let load = LinkLoad { packet_counts: vec![(CELLS[0], COLLAPSING)], ..LinkLoad::default() };
+        let states = [2, 6].map(|seconds| {
+            let (mut contention, now) = (Contention::default(), Instant(Duration::from_secs(seconds)));
+            for time in (0..seconds * 10).map(|tick| Instant(Duration::from_millis(100 * tick))) {
+                contention.record_load(time, &load, SiteShape { is_crowded: true, ..SITE }, || false);
+            }
+            (contention.is_pacing(now), contention.has_hidden_stations(now))
+        });
+        assert_eq!(states, [(true, false), (true, true)]);
     }
 
     #[test]

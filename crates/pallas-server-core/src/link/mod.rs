@@ -131,6 +131,7 @@ impl Link {
         let had_hidden_stations = self.contention.has_hidden_stations(now);
         let site = SiteShape {
             cell_device_count: scheduler.count_devices() / scheduler.get_cells().count_cells(),
+            is_crowded: scheduler.count_devices() >= MIN_CROWDED_DEVICES,
             is_restoring: scheduler.is_restoring,
         };
         self.contention.record_load(now, &load, site, || self.costs.has_slow_devices());

@@ -25,6 +25,7 @@ const MAX_PLANNED_DURATION: Duration = Duration::from_millis(180);
 const TURN_OVERHEAD: Duration = Duration::from_millis(1);
 /// Replies queue during a turn, because the access point gets only one transmission for each of its aggregate frames.
 const MAX_BACKLOG_AIRTIME: Duration = Duration::from_millis(40);
+const SLOTTED_TURN_BYTES: u64 = 16 << 10;
 /// Longer backlogs of fast devices get more turns, so that the busiest device does not finish last.
 const LONG_BACKLOG_WRITE_COUNT: f64 = 500.0;
 const MAX_WEIGHT: f64 = 40.0;
@@ -202,6 +203,12 @@ impl UploadTurns {
 
         let max_bytes = match upload {
             Upload::Backlog { block: BlockState::Prepared { byte_count }, .. } => byte_count.into(),
+            // The turn of a slow device waits for several slots, so a short one would drain less than it writes.
+            Upload::Backlog { .. }
+                if context.link.scheduler.get_service_frame().is_some() && context.link.costs.is_slow(holder) =>
+            {
+                SLOTTED_TURN_BYTES
+            }
             Upload::Backlog { .. } => grant.max_bytes.min(get_max_backlog_bytes(context, holder)),
             Upload::LargeWrite { .. } => MAX_LARGE_WRITE_TURNS * grant.max_bytes,
         };

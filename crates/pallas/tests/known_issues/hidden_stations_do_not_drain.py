@@ -1,5 +1,5 @@
-"""Expected: a site with slow phones that cannot hear each other saves every write once the load ends.
-Actual: the cell collapses, and the outboxes do not drain.
+"""Expected: a site with slow phones that cannot hear each other saves their backlogs within 30 s.
+Actual: in about a third of the runs, some are still unsaved then.
 """
 
 import subprocess

@@ -44,7 +44,7 @@ struct Experiment {
 impl Experiment {
     fn new(station_count: usize, slow_fraction: f64, uses_rts: bool) -> Self {
         let mut cell = Cell::new(1);
-        cell.options = CellOptions { uses_rts, frame_error_rate: 0.0, max_queue_airtime: Duration::MAX };
+        cell.options = CellOptions { uses_rts, max_queue_airtime: Duration::MAX, ..CellOptions::default() };
         let slow_count = (slow_fraction * station_count as f64).round() as usize;
         Self { cell, now: Duration::ZERO, station_count, slow_count, rng: SmallRng::seed_from_u64(2) }
     }

@@ -6,6 +6,7 @@
 
 mod backoff;
 mod frame;
+mod mixed;
 mod queue;
 mod radio;
 
@@ -21,7 +22,9 @@ use backoff::{AIFS, RadioId, SensingDomain};
 #[cfg(test)]
 pub use frame::MODULATION_RATE_FACTOR;
 pub use frame::{Direction, Frame};
-use radio::{PREAMBLE, Radio, TransmissionKind};
+pub use mixed::StationTraits;
+use mixed::{RTS_FAILURE_COUNT, compute_fallback_slowdown};
+use radio::{PREAMBLE, RTS_THRESHOLD_BYTES, Radio, TransmissionKind};
 
 const SIFS: Duration = Duration::from_micros(16);
 /// A receiver locks on to a transmission whose beginning is clear for this long. The rest of the preamble survives.
@@ -41,6 +44,8 @@ const ACCESS_POINT_DOMAIN: usize = 0;
 pub struct CellOptions {
     /// Whether an RTS/CTS exchange precedes each large transmission.
     pub uses_rts: bool,
+    /// Whether radios protect their retries, lower their rate, and are received through weaker interference.
+    pub is_mixed: bool,
     /// The probability that noise corrupts a data or control frame.
     pub frame_error_rate: f64,
     pub max_queue_airtime: Duration,
@@ -59,6 +64,8 @@ struct Transmission {
     sender: RadioId,
     kind: TransmissionKind,
     period: Range<Duration>,
+    /// By how much a lower rate lengthens each frame.
+    slowdown: f64,
     /// The periods of the transmissions that overlap this one.
     interference: Vec<Range<Duration>>,
 }
@@ -111,6 +118,8 @@ impl<P> Cell<P> {
         let radio_id = (frame.direction == Direction::ToServer).then_some(frame.station);
         let radio = self.radios.entry(radio_id).or_default();
         let was_idle = !radio.has_backlog();
+        let has_traits = self.options.is_mixed && radio_id.is_some();
+        radio.traits = has_traits.then(|| StationTraits::new(frame.station, frame.bits_per_second));
         self.dropped_frames.extend(radio.push_frame(now, frame, self.options.max_queue_airtime).err());
         if was_idle {
             radio.domain = radio_id.map_or(ACCESS_POINT_DOMAIN, |_| ACCESS_POINT_DOMAIN + 1 + group);
@@ -188,7 +197,7 @@ impl<P> Cell<P> {
                 self.channel_use.access_count += u64::from(self.transmissions.is_empty());
                 let is_first_overlap = matches!(&self.transmissions[..], [only] if only.interference.is_empty());
                 self.channel_use.collision_count += u64::from(is_first_overlap);
-                let end = self.start_transmission(now, sender, self.options.uses_rts);
+                let end = self.start_transmission(now, sender, self.find_rts_threshold(sender));
                 self.occupy_channel(now, end, self.radios[&sender].domain);
             }
         }
@@ -216,19 +225,35 @@ impl<P> Cell<P> {
         radio.select_queue();
     }
 
+    /// Returns the size above which the next transmission of `sender` starts with an RTS.
+    fn find_rts_threshold(&self, sender: RadioId) -> Option<usize> {
+        let radio = &self.radios[&sender];
+        let protects_retries = self.options.is_mixed && radio.traits.is_none_or(|traits| traits.uses_rts_on_retry);
+        if protects_retries && radio.backoff_stage >= RTS_FAILURE_COUNT {
+            Some(0)
+        } else {
+            (self.options.uses_rts || self.options.is_mixed).then_some(RTS_THRESHOLD_BYTES)
+        }
+    }
+
     /// Returns when the transmission ends.
-    fn start_transmission(&mut self, start: Duration, sender: RadioId, uses_rts: bool) -> Duration {
-        let (kind, duration) = self.get_radio(sender).plan_transmission(uses_rts);
-        let end = start + duration;
-        self.transmissions.iter_mut().for_each(|other| other.interference.push(start..end));
-        let interference = self.transmissions.iter().map(|other| other.period.clone());
-        self.transmissions.push(Transmission {
-            sender,
-            kind,
-            period: start..end,
-            interference: interference.collect(),
-        });
-        end
+    fn start_transmission(&mut self, start: Duration, sender: RadioId, rts_threshold: Option<usize>) -> Duration {
+        let (is_mixed, radio) = (self.options.is_mixed, self.get_radio(sender));
+        let failure_count = if is_mixed { radio.backoff_stage } else { 0 };
+        let slowdown = compute_fallback_slowdown(radio.get_first_frame().bits_per_second, failure_count);
+        let (kind, duration) = radio.plan_transmission(rts_threshold, slowdown);
+        let period = start..start + duration;
+        let is_captured = |receiver: RadioId, interferer: RadioId| {
+            let traits = self.radios[&receiver].traits.zip(self.radios[&interferer].traits);
+            traits.is_some_and(|(receiver, interferer)| receiver.is_captured(interferer))
+        };
+        let mut interference = Vec::new();
+        for other in &mut self.transmissions {
+            other.interference.extend((!is_captured(other.sender, sender)).then(|| period.clone()));
+            interference.extend((!is_captured(sender, other.sender)).then(|| other.period.clone()));
+        }
+        self.transmissions.push(Transmission { sender, kind, period, slowdown, interference });
+        start + duration
     }
 
     /// Marks the frames of `transmission` that arrive intact. Returns whether the receiver responds.
@@ -246,9 +271,10 @@ impl<P> Cell<P> {
         let mut is_any_received = false;
         let queue = self.radios.entry(transmission.sender).or_default().get_current_queue();
         for queued in queue.iter_sendable_frames().take(frame_count) {
-            queued.is_received = is_intact(start..start + queued.airtime);
+            let airtime = queued.airtime.mul_f64(transmission.slowdown);
+            queued.is_received = is_intact(start..start + airtime);
             is_any_received |= queued.is_received;
-            start += queued.airtime;
+            start += airtime;
         }
         is_any_received
     }
@@ -278,7 +304,7 @@ impl<P> Cell<P> {
             self.get_radio(sender).retry_count = 0;
         }
         if is_acknowledged && matches!(kind, TransmissionKind::RequestToSend { .. }) {
-            let end = self.start_transmission(response_end + SIFS, sender, false);
+            let end = self.start_transmission(response_end + SIFS, sender, None);
             return self.announce_reservation(now, end, sender);
         }
 

@@ -6,11 +6,12 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 
 use super::frame::Frame;
+use super::mixed::StationTraits;
 use super::queue::FrameQueue;
 
 pub const PREAMBLE: Duration = Duration::from_micros(38);
 const MAX_TRANSMISSION_TIME: Duration = Duration::from_micros(5484);
-const RTS_THRESHOLD_BYTES: usize = 2000;
+pub const RTS_THRESHOLD_BYTES: usize = 2000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum TransmissionKind {
@@ -39,6 +40,8 @@ pub struct Radio<P> {
     pub retry_count: u32,
     /// After an aggregate that was not acknowledged, the sender first asks which frames arrived.
     pub needs_block_ack: bool,
+    /// Present for a station of the mixed medium.
+    pub traits: Option<StationTraits>,
     /// By station.
     queues: FxHashMap<usize, FrameQueue<P>>,
     /// The stations whose queues have frames, by the age of their oldest. The first is the current queue.
@@ -49,7 +52,16 @@ pub struct Radio<P> {
 impl<P> Default for Radio<P> {
     fn default() -> Self {
         let (queues, backlog) = Default::default();
-        Self { domain: 0, backoff_stage: 0, retry_count: 0, needs_block_ack: false, queues, backlog, next_sequence: 0 }
+        Self {
+            domain: 0,
+            backoff_stage: 0,
+            retry_count: 0,
+            needs_block_ack: false,
+            traits: None,
+            queues,
+            backlog,
+            next_sequence: 0,
+        }
     }
 }
 
@@ -80,23 +92,28 @@ impl<P> Radio<P> {
         self.backlog.extend(queued_at.map(|time| (time, sequence, station)));
     }
 
+    pub fn get_first_frame(&mut self) -> &Frame<P> {
+        &self.get_current_queue().get_front().expect("the current queue has a frame").frame
+    }
+
     pub fn get_control_airtime(&mut self) -> Duration {
-        self.get_current_queue().get_front().expect("the current queue has a frame").frame.compute_control_airtime()
+        self.get_first_frame().compute_control_airtime()
     }
 
     /// Returns what the radio sends when it has the channel, and for how long.
-    pub fn plan_transmission(&mut self, uses_rts: bool) -> (TransmissionKind, Duration) {
+    pub fn plan_transmission(&mut self, rts_threshold: Option<usize>, slowdown: f64) -> (TransmissionKind, Duration) {
         if self.needs_block_ack {
             return (TransmissionKind::BlockAckRequest, self.get_control_airtime());
         }
         let (mut frame_count, mut bytes, mut duration) = (0, 0, PREAMBLE);
         for queued in self.get_current_queue().iter_sendable_frames() {
-            if frame_count > 0 && duration + queued.airtime > MAX_TRANSMISSION_TIME {
+            let airtime = queued.airtime.mul_f64(slowdown);
+            if frame_count > 0 && duration + airtime > MAX_TRANSMISSION_TIME {
                 break;
             }
-            (frame_count, bytes, duration) = (frame_count + 1, bytes + queued.frame.bytes, duration + queued.airtime);
+            (frame_count, bytes, duration) = (frame_count + 1, bytes + queued.frame.bytes, duration + airtime);
         }
-        if uses_rts && bytes > RTS_THRESHOLD_BYTES {
+        if rts_threshold.is_some_and(|threshold| bytes > threshold) {
             (TransmissionKind::RequestToSend { frame_count }, self.get_control_airtime())
         } else {
             (TransmissionKind::Data { frame_count }, duration)

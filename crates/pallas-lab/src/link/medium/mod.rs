@@ -12,8 +12,9 @@ use rand::{Rng, SeedableRng};
 use serde::Serialize;
 
 pub use self::roaming::AccessPointReport;
-use super::cell::{Cell, CellOptions, Direction, Frame};
-use crate::scenario::{BitRate, LinkConfig, LossScope};
+use super::cell::{Cell, CellOptions, Direction, Frame, StationTraits};
+use super::phone_radio::{ACTIVE_TIMEOUT, BEACON_INTERVAL, round_up_time};
+use crate::scenario::{BitRate, LinkConfig, LossScope, MediumKind};
 
 /// The sizes of an IPv4 header and a UDP header.
 pub const HEADER_BYTES: usize = 28;
@@ -81,13 +82,15 @@ pub struct Station {
     /// How many access points the device has moved on from its first.
     roam_offset: usize,
     is_in_loss_burst: bool,
+    /// In the mixed medium, when a radio that saves power starts to doze.
+    doze_time: Duration,
 }
 
 /// The channel of one access point. Channels do not interfere with each other.
 #[derive(Debug)]
 struct Channel<P> {
-    /// Carries the packets if the medium has contention.
-    cell: Cell<P>,
+    /// Carries the packets if the medium has contention. A Null frame has no packet.
+    cell: Cell<Option<P>>,
     /// Otherwise, when the last packet in the shared queue ends.
     busy_until: Duration,
     is_in_loss_burst: bool,
@@ -105,7 +108,7 @@ pub struct Medium<P> {
     /// Never shrinks, so that a cell which `config` no longer has still delivers its queued packets.
     channels: Vec<Channel<P>>,
     /// The frames that devices have sent, by the time at which they reach the radio.
-    delayed_frames: BTreeMap<Duration, Vec<Frame<P>>>,
+    delayed_frames: BTreeMap<Duration, Vec<Frame<Option<P>>>>,
     arrivals: VecDeque<(Duration, P)>,
     rng: SmallRng,
 }
@@ -132,7 +135,12 @@ impl<P: Clone> Medium<P> {
         });
         let LinkConfig { rts: uses_rts, frame_error_rate, queue, .. } = config;
         for channel in &mut self.channels {
-            channel.cell.options = CellOptions { uses_rts, frame_error_rate, max_queue_airtime: queue.0 };
+            channel.cell.options = CellOptions {
+                uses_rts,
+                is_mixed: config.medium == MediumKind::Mixed,
+                frame_error_rate,
+                max_queue_airtime: queue.0,
+            };
         }
         self.config = config;
     }
@@ -142,6 +150,7 @@ impl<P: Clone> Medium<P> {
             rate: BitRate::UNLIMITED,
             upload: Upload::default(),
             round_trip_quantile: self.rng.random(),
+            doze_time: Duration::ZERO,
             roam_offset: 0,
             is_in_loss_burst: false,
         });
@@ -164,7 +173,7 @@ impl<P: Clone> Medium<P> {
             return;
         }
         let added_airtime = self.config.packet_overhead.0;
-        let frame = Frame { station: device, direction, bytes, bits_per_second, added_airtime, packet };
+        let frame = Frame { station: device, direction, bytes, bits_per_second, added_airtime, packet: Some(packet) };
         if !self.config.has_contention() {
             if let Some(departure) = self.reserve_fifo_airtime(now, self.get_cell_index(device), bytes, bits_per_second)
             {
@@ -178,7 +187,37 @@ impl<P: Clone> Medium<P> {
         }
     }
 
-    fn enqueue_frame(&mut self, now: Duration, frame: Frame<P>) {
+    /// A radio that saves power announces with a Null frame that it dozes, and that a beacon has woken it.
+    fn enqueue_frame(&mut self, now: Duration, frame: Frame<Option<P>>) {
+        let Frame { station, bits_per_second, added_airtime, .. } = frame;
+        if self.config.medium != MediumKind::Mixed || !StationTraits::new(station, bits_per_second).saves_power {
+            return self.enqueue_in_cell(now, frame);
+        }
+        let create_null_frame = || Frame {
+            station,
+            direction: Direction::ToServer,
+            bytes: 0,
+            bits_per_second,
+            added_airtime,
+            packet: None,
+        };
+        let (is_dozing, beacon_time) = (now >= self.stations[station].doze_time, round_up_time(now, BEACON_INTERVAL));
+        match frame {
+            Frame { packet: None, .. } if is_dozing => return self.enqueue_in_cell(now, frame),
+            Frame { packet: None, .. } => return,
+            Frame { direction: Direction::ToDevice, .. } if is_dozing && beacon_time > now => {
+                return self.delayed_frames.entry(beacon_time).or_default().push(frame);
+            }
+            Frame { direction: Direction::ToDevice, .. } if is_dozing => self.enqueue_in_cell(now, create_null_frame()),
+            _ => {}
+        }
+        if std::mem::replace(&mut self.stations[station].doze_time, now + ACTIVE_TIMEOUT) != now + ACTIVE_TIMEOUT {
+            self.delayed_frames.entry(now + ACTIVE_TIMEOUT).or_default().push(create_null_frame());
+        }
+        self.enqueue_in_cell(now, frame);
+    }
+
+    fn enqueue_in_cell(&mut self, now: Duration, frame: Frame<Option<P>>) {
         let cell_index = self.get_cell_index(frame.station);
         let group = frame.station / self.config.cells % self.config.hidden_groups;
         self.channels[cell_index].cell.enqueue_frame(now, group, frame);
@@ -225,7 +264,12 @@ impl<P: Clone> Medium<P> {
     }
 
     /// A transmitted frame arrives never, once or twice.
-    fn schedule_arrivals(&mut self, arrival: Duration, Frame { station, direction, bytes, packet, .. }: Frame<P>) {
+    fn schedule_arrivals(
+        &mut self,
+        arrival: Duration,
+        Frame { station, direction, bytes, packet, .. }: Frame<Option<P>>,
+    ) {
+        let Some(packet) = packet else { return };
         self.count_packets(station, direction, 1, bytes - HEADER_BYTES);
         if !self.draw_loss(station) {
             for copy in std::iter::repeat_n(packet, 1 + usize::from(self.rng.random_bool(self.config.duplicate))) {

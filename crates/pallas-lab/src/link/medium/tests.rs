@@ -80,3 +80,29 @@ fn packets_are_duplicated_and_reordered() {
     assert_eq!(arrivals.len(), 40);
     assert!(!arrivals.is_sorted());
 }
+
+#[test]
+fn a_dozing_station_of_the_mixed_medium_waits_for_a_beacon_and_sends_two_null_frames() {
+    let mut medium = create_medium(toml::toml! { medium = "mixed" rate = "8Mbit" });
+    let station = (0..).find(|&station| StationTraits::new(station, 8e6).saves_power).unwrap();
+    (0..station).for_each(|_| medium.add_station());
+    medium.send_packet(Duration::from_secs(1), station, Direction::ToDevice, PAYLOAD_BYTES, ());
+    let arrivals = Vec::from_iter(std::iter::from_fn(|| medium.poll_arrival(Duration::from_secs(2))));
+    assert!(matches!(arrivals[..], [(time, ())] if (1_024..1_030).contains(&time.as_millis())), "{arrivals:?}");
+    assert_eq!(medium.counters.channel_accesses - medium.counters.collisions, 3);
+}
+
+#[test]
+fn a_fast_station_of_the_mixed_medium_can_survive_a_slow_hidden_one() {
+    let is_captured = |station| StationTraits::new(station, 50e6).is_captured(StationTraits::new(1, 1e6));
+    let station = (0..).step_by(2).find(|&station| is_captured(station)).unwrap();
+    let delays_ms = ["wifi", "mixed"].map(|kind| {
+        let mut medium = create_medium(toml::toml! { medium = kind rate = "50Mbit" hidden_groups = 2 });
+        (0..station).for_each(|_| medium.add_station());
+        medium.stations[1].rate = BitRate(1e6);
+        medium.send_packet(Duration::ZERO, 1, Direction::ToServer, PAYLOAD_BYTES, ());
+        medium.send_packet(Duration::from_millis(1), station, Direction::ToServer, PAYLOAD_BYTES, ());
+        medium.poll_arrival(Duration::from_millis(100)).map_or(u128::MAX, |(time, ())| time.as_millis())
+    });
+    assert!(delays_ms[0] >= 7 && delays_ms[1] == 1, "{delays_ms:?}");
+}

@@ -250,7 +250,7 @@ impl Exchange {
             self.queue.gate.lock().apply_advice(now, self.session.channel.timer.get_clock_ms(now), advice);
             let (cost, mut link_state) = (self.queue.gate.lock().cost, self.link.socket.link_state.lock());
             link_state.own_cost = cost;
-            link_state.had_hidden_stations = advice.spacing_ms > 0;
+            link_state.had_hidden_stations = advice.spacing_ms > 0 && advice.frame.is_some();
             self.session.channel.timer.hidden_pace =
                 (advice.spacing_ms > 0).then_some(Duration::from_millis(advice.pace_ms.into()));
             advice.turn.inspect(|turn| self.burst_sender.conditions = turn.conditions);
