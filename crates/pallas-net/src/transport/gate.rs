@@ -43,7 +43,7 @@ const FRAME_OVERHEAD_BYTES: usize = 72;
 /// In nanoseconds for each byte. A lower cost cannot be told from the noise of its measurement.
 const MIN_SLOW_COST: u32 = 900;
 const MIN_VERY_SLOW_COST: u32 = 2_500;
-/// A device assumes this cost if it is unmeasured, or if this many retries are unanswered.
+/// A device assumes this cost if it must still show its own, or if this many retries are unanswered.
 const ASSUMED_COST: u32 = 4_000;
 const MIN_SLOW_RETRY_COUNT: u32 = 2;
 /// The frames of a restore are longer, and a slow device's turn fits into one.
@@ -65,6 +65,8 @@ pub struct GateAdvice {
     pub pace_ms: u16,
     /// Whether the retries of all devices at once could make the cell collapse.
     pub is_crowded: bool,
+    /// Whether an unmeasured device of a crowded site needs slots. Those of all devices fill the calendar for seconds.
+    pub expects_slow_devices: bool,
     /// What the device's bytes cost, once its packets have shown that.
     pub cost: Option<ByteCost>,
     pub turn: Option<TurnAdvice>,
@@ -146,6 +148,7 @@ pub struct Gate {
     reply_period: Range<Instant>,
     next_send_time: Instant,
     has_advice: bool,
+    expects_slow_devices: bool,
     pub cost: Option<ByteCost>,
     pub slot: Slot,
     /// Whether long packets wait for a slot.
@@ -181,6 +184,7 @@ impl Gate {
             reply_period: now..now,
             next_send_time: now,
             has_advice: false,
+            expects_slow_devices: false,
             cost: None,
             slot: Slot::new(now),
             uses_slots: false,
@@ -193,7 +197,7 @@ impl Gate {
         // Hidden stations may have appeared because phones have moved away from the access point.
         let is_new_verdict = advice.spacing_ms > 0 && self.spacing.is_zero() && self.has_advice;
         self.cost = advice.cost.or(self.cost.filter(|&cost| !is_new_verdict || is_slow(cost)));
-        self.has_advice = true;
+        (self.has_advice, self.expects_slow_devices) = (true, advice.expects_slow_devices);
         self.spacing = Duration::from_millis(advice.spacing_ms.into());
         self.pace = Duration::from_millis(advice.pace_ms.into());
         self.caution_start = advice.is_crowded.then_some(now + ADVICE_LIFETIME);
@@ -233,10 +237,8 @@ impl Gate {
 
     /// Returns the airtime of a datagram of `byte_count` bytes.
     pub fn estimate_airtime(&self, byte_count: usize) -> Duration {
-        let may_be_slow = match self.cost {
-            Some(_) => self.retry_count >= MIN_SLOW_RETRY_COUNT,
-            None => true,
-        };
+        let must_show_cost = self.cost.is_none() && (self.expects_slow_devices || self.caution_start.is_none());
+        let may_be_slow = must_show_cost || self.retry_count >= MIN_SLOW_RETRY_COUNT;
         let assumed_cost = if may_be_slow { ASSUMED_COST.into() } else { ByteCost::MIN };
         let cost = self.cost.filter(|&cost| is_slow(cost)).unwrap_or(assumed_cost);
         cost.get_airtime((byte_count + FRAME_OVERHEAD_BYTES) as u64)

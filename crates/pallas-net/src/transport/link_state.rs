@@ -22,6 +22,10 @@ const LOSS_AVERAGING_COUNT: f64 = 2_000.0;
 const RATE_AVERAGING_COUNT: f64 = 8.0;
 /// A higher loss is that of an overflowing queue, which parity would only lengthen.
 const MAX_LOSS: f64 = 0.12;
+/// Frames end the collapse of fast stations within this time. A later loss above this share shows slow ones.
+const MAX_RECOVERY_TIME: Duration = Duration::from_secs(5);
+const MAX_RECOVERED_LOSS: f64 = 0.25;
+const CONTENTION_AVERAGING_COUNT: f64 = 500.0;
 /// A window that takes less than this fraction of its frame has no space for replies, which get slots behind it.
 const SLOTTED_PERIOD_MULTIPLE: u32 = 4;
 /// A slot is allocated at least this long before its window, whose next turn is then not granted yet.
@@ -45,6 +49,10 @@ pub struct LinkState {
     /// The origin of the times in `policy`.
     pub origin: Instant,
     cells: BTreeMap<CellId, CellState>,
+    /// The share of lost packets among those that contend, and since when the site has had frames in service.
+    contention_loss: f64,
+    frames_start: Option<Instant>,
+    expects_slow_devices: bool,
     pub burst_loss: f64,
     /// The number of packets that `burst_loss` counts as.
     loss_sample_count: f64,
@@ -66,6 +74,9 @@ impl Default for LinkState {
             origin: Instant::now(),
             cells: BTreeMap::new(),
             burst_loss: f64::from(conditions.loss_per_mille) / 1000.0,
+            contention_loss: 0.0,
+            frames_start: None,
+            expects_slow_devices: false,
             loss_sample_count: LOSS_AVERAGING_COUNT,
             packets_per_second: conditions.packets_per_second.into(),
             hidden_hint_count: 0,
@@ -91,6 +102,11 @@ impl LinkState {
                 _ => state.calendar = SlotCalendar::default(),
             }
         }
+        self.frames_start = self.get_service_frame().map(|_| self.frames_start.unwrap_or_else(Instant::now));
+        self.expects_slow_devices = self.frames_start.is_some_and(|start| {
+            self.expects_slow_devices
+                || (start.elapsed() > MAX_RECOVERY_TIME && self.contention_loss > MAX_RECOVERED_LOSS)
+        });
         // A higher noise may be what has caused the verdict, and the renewal compares with it.
         if previous.spacing.is_zero() && !plan.policy.spacing.is_zero() {
             self.loss_sample_count = LOSS_AVERAGING_COUNT / 10.0;
@@ -112,6 +128,7 @@ impl LinkState {
     /// Records a packet that has taken `delay` longer than usual, after `lost_count` lost ones.
     pub fn record_packet(&mut self, cell: CellId, delay: Duration, lost_count: u32) {
         let lost = if lost_count <= MAX_GAP_PACKETS { lost_count.into() } else { 0 };
+        self.contention_loss += (lost as f64 - self.contention_loss * (1 + lost) as f64) / CONTENTION_AVERAGING_COUNT;
         self.get_cell(cell).packet_counts +=
             PacketCounts { total: 1 + lost, lost, late: (delay > LATE_PACKET_DELAY).into() };
     }
@@ -234,6 +251,7 @@ impl LinkState {
             (self.policy.spacing.as_millis() as u8, self.get_cell(cell).pace.as_millis() as u16);
         let advice = GateAdvice {
             is_crowded: self.policy.is_crowded,
+            expects_slow_devices: self.expects_slow_devices,
             spacing_ms,
             pace_ms,
             cost: clock.cost.get_cost(),

@@ -139,9 +139,10 @@ impl Link {
         let is_paced =
             scheduler.get_cells().iter_cells().any(|cell| self.contention.get_pace(now, cell) > MAX_SPARE_PACE);
         scheduler.shares.record_congestion(now, load.queue_delay > MAX_SPARE_QUEUE_DELAY || is_paced);
-        scheduler.shares.has_frames = scheduler.get_service_frame().is_some();
+        let has_frames = scheduler.get_service_frame().is_some();
+        scheduler.shares.has_scarce_slots = has_frames && self.costs.has_slow_devices();
         // Hidden stations may have appeared because phones have moved away from the access point.
-        if scheduler.shares.has_frames && !had_hidden_stations && self.contention.is_first_verdict() {
+        if has_frames && !had_hidden_stations && self.contention.is_first_verdict() {
             self.costs.forget_fast_costs();
             scheduler.forget_rates();
         }

@@ -52,8 +52,8 @@ pub struct ClassShares {
     pub request_rate: RequestRate,
     /// The number of cells beyond the first. The shares are those of all cells together.
     pub(super) extra_cell_count: u32,
-    /// Whether requests have a window in each frame. Then they outrank every turn.
-    pub(in crate::link) has_frames: bool,
+    /// Whether slow devices share the slots of frames. Then requests outrank every turn.
+    pub(in crate::link) has_scarce_slots: bool,
     /// For each class, from when it is below its minimum share.
     guaranteed_times: [Instant; Class::COUNT],
     /// The share that the classes below backlogs have yielded to requests, at `updated_at`.
@@ -82,7 +82,7 @@ impl ClassShares {
 
     fn get_spare_share(&self, now: Instant) -> f64 {
         let limit = (1.0 - self.get_cell_request_rate(now) * REQUEST_AIRTIME.as_secs_f64()).max(MIN_SPARE_LIMIT);
-        let limit = if self.has_frames { limit * FRAME_SPARE_FACTOR } else { limit };
+        let limit = if self.has_scarce_slots { limit * FRAME_SPARE_FACTOR } else { limit };
         let growth = SPARE_GROWTH_PER_SECOND * (now - self.updated_at).as_secs_f64();
         (1.0 - self.yielded_share + growth).clamp(MIN_SPARE_SHARE, limit)
     }
@@ -100,7 +100,7 @@ impl ClassShares {
     }
 
     fn takes_spare_time(&self, class: Class) -> bool {
-        class > Class::Backlog || self.has_frames
+        class > Class::Backlog || self.has_scarce_slots
     }
 
     pub fn charge_airtime(&mut self, now: Instant, class: Class, airtime: Duration) {
@@ -115,7 +115,7 @@ impl ClassShares {
     }
 
     pub(super) fn charge_turn(&mut self, now: Instant, class: Class, airtime: Duration) {
-        self.charge_airtime(now, class, if self.has_frames { airtime + SLOT_OVERHEAD } else { airtime });
+        self.charge_airtime(now, class, if self.has_scarce_slots { airtime + SLOT_OVERHEAD } else { airtime });
     }
 
     /// Returns `airtime` that was charged and not used, as on a link that is faster than any cost.
