@@ -52,16 +52,4 @@ At 1,800 requests a second, the hidden cell gave 1,139 answers a second; the tar
 
 The steady pull is about 4.4 MB/s. Two groups served 100 MB after 28.7 s, and were ready after 33.9 s.
 
-## What stands in the way of each target
-
-| Row | Obstacle | Next step |
-|---|---|---|
-| Rebuild with 2 or 3 hidden groups: 75 and 78 s; about 90 s by extrapolation | Lost and late requests leave gaps; keep-alives overflow windows; trials of the sender limit collide; handshakes are slow | No trials once cells are known |
-| Hidden p99 of 700 ms | A lost packet waits for a later window. When a verdict expires, the cell briefly collapses again | End a verdict gradually |
-| **Slow and hidden phones still collapse.** `adverse` with three groups served 20 MB after 56 s and was never ready. 20 devices like those of `hidden-slow.toml` had a p50 of 5 s and unanswered requests | A slow phone's packet is longer than any backoff, and has no grant. Connecting takes 16 to 35 s, because handshakes pass no gate and destroy bursts. The hint that a device is slow is lost in the overload | A device asks for a slot after the retry of a long segment; extend `allocate_slot` to the frames of service. Give handshakes turns |
-| 2.8 accesses a request in a clean cell | Not attempted; unchanged | A pace in clean cells, so that requests leave together |
-| Pace and grants for each cell; the mixed medium; minimum shares of the classes | Not started | The host reports its frequency and BSSID |
-
-A site with at least 10% of devices of 0.4 gets no frames. No mixed site with hidden stations was measured.
-
-On real processes, `hidden-slow.toml` still does not settle. It ended with 584 unsaved writes, and 0.4.0 with 774.
+A site with at least 10% of devices of 0.4 gets no frames. Slow and hidden phones still collapsed with this design; [slots](link-slots.md) followed.

@@ -20,7 +20,8 @@ has 12 fast devices and 8 at 1 Mbit/s, with 80 requests a second. *Adverse* has 
 - The transport owns one calendar for each cell. A device asks for a slot in a short packet. Once slots queue up, every fourth frame is kept for devices whose
   answer the server awaits, so that a backlog delays no heartbeat.
 - **Cost.** Collisions and slots distort the spacing of a burst. The server compares the delay of long packets with that of short ones instead.
-  A prompt packet shows a fast device, and two late ones of slots that agree show a slow one. An unmeasured device counts as slow.
+  A prompt packet shows a fast device, and two late ones of slots that agree show a slow one. An unmeasured device counts as slow on a small site,
+  and on a crowded one only if over 25% of the packets are still lost 5 s after the frames have started.
 - **Verdict.** It lasts 15 s, and eight times longer after each failed trial. A trial keeps the pace for 30 s. A crowded site starts with a trial, because
   a clean cell loses packets too when its load or round trip jumps. Dial requests carry the verdict to the next server.
 
@@ -54,17 +55,19 @@ Each row adds to the one above. Times are p50 in seconds, of the last period of 
 - Holding only the long datagrams of QUIC. Its acknowledgements overtook them, and it sent 724 packets a second instead of 21.
 - Letting the server's long packets use the start of a window: the phones' p50 was 1.7 s instead of 0.8 s.
 - Retries every 140 to 500 ms, to outlast bursts of loss. They gave no clear gain, and the factor is 1.7.
-- Frames at the first evidence. `adverse` *without* hidden groups then stayed in frames, with a p99 of 10 to 26 s. The trial first costs a hidden site about 20 s more.
+- Frames at the first evidence. `adverse` *without* hidden groups then stayed in frames, with a p99 of 10 to 26 s.
+- A slot for the first write of every device of a crowded site. It stopped all saves for over 10 s, and on real processes the server lost its quorum for 2 to 10 s.
+  The fix was measured only in virtual time. It has a price: *adverse* at 350 had 283 unanswered requests in its second period instead of 61.
 
 ## Results, and what stands in the way
 
 | Row | Target | Measured | Obstacle |
 |---|---|---|---|
 | Clean service | 2.8 accesses, 50%, p99 300 ms | 2.8, 42%, 265 ms; 3.4, 58%, 693 ms during a seal | Rounds are up to 90 ms apart, which raises the p50 from 77 to 108 ms. The seal's turns remain |
-| 3 hidden groups | p50 250, p99 700 ms | 200, 462 ms, from 55 s after the groups appear; p99 15 s before | Every device needs a slot before it counts as fast |
+| 3 hidden groups | p50 250, p99 700 ms | 199 to 205 ms; p99 448 to 929 ms | The cell collapses for about 8 s when the groups appear, until the trial has failed |
 | 1,800 requests a second for 20 s | 900; normal after 30 s | 1,295; p99 526 ms from 20 s on | |
 | `adverse` | p99 2 s | 6 to 10 s | 80% airtime, and 9% of the accesses collide. Probably the fragments of seals to slow devices; not examined |
-| The same, hidden, at 350 | p99 2 s | 2.8 to 11 s after a minute in frames; up to 47 s before | The window fails 1 to 2.5 attempts for each that succeeds, and the calendar has about 25 slow slots a second |
+| The same, hidden, at 350 | p99 2 s | 2.8 to 11 s after a minute in frames; about 280 unanswered in each of the first two periods | The window fails 1 to 2.5 attempts for each that succeeds, and the calendar has about 25 slow slots a second |
 | At 600 | All answered, p99 15 s | 541 to 562 answers a second of 540 offered; p99 9.6 to 29 s; 8 to 96 unanswered after 15 s | The same |
 | Rebuild, 2 groups | 75 s | 84.9 s | Serving after 78 s: the handshakes, then 4.8 MB/s between windows and guards. Ready takes 6.5 s more |
 | 3 groups | 78 s | 86.2 s; real 88.3 s | The same |

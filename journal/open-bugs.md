@@ -40,7 +40,7 @@ No fix was tried for these known issues:
 | `a_spare_that_lacks_the_root_names_its_holders` | The voters would need a new record with those names |
 | `a_full_site_serves_a_read_of_a_record_whose_write_waits_for_space` | An answer does not say whether it includes a write in the gap, so an overlay could apply an increment twice |
 
-[link-gate.md](link-gate.md) says what stands in the way of slow hidden stations.
+[link-slots.md](link-slots.md) says what stands in the way of slow hidden stations.
 
 Gaps in the checks: only a simulated test bounds the bytes that an old disk downloads; the real one bounds those that it writes. The salvage comparison requires equal lists of conflicts only if the sources return together, and its writes have no envelopes. The simulator treats keyless markers as equivalent.
 - In one simulator seed with a flood, erasures and a rekey, a purge logged an edit again as a conflict under a derived id, and the checker reported it as not issued. `register_repeated_change` found no original. A changed schedule lost the seed, so it is unknown which of the two is wrong.
