@@ -151,7 +151,10 @@ impl Scenario<'_> {
         self.world.network.cuts.clear();
         let mut branch = None;
         while branch.replace(self.get_branch()) != branch {
-            self.save_and_read(&self.assess_stores().list_surviving_devices())?;
+            let devices = self.assess_stores().list_surviving_devices();
+            self.save_and_read(&devices)?;
+            // A background upload may have added a write to its outbox during the read (rule A4).
+            self.wait_until_saved(&self.list_clients(&devices))?;
         }
         // A revoked device keeps its writes in its outbox (rule I4).
         let blocked = Vec::from_iter(
@@ -159,13 +162,6 @@ impl Scenario<'_> {
         );
         self.world.history.waive_writes(|id, _, _| blocked.contains(&id));
         let branch = self.get_branch();
-        // Each client has just had a write saved, so a background upload has appended its pending ones since.
-        let clients = self.list_clients(&self.assess_stores().list_surviving_devices());
-        let queued = clients.iter().flat_map(|&index| self.world.devices[index].storage.list_outbox());
-        let is_late =
-            |id: &_| !self.world.history.uploads.issued.is_empty() && !self.world.history.is_logged(branch, *id);
-        let late = Vec::from_iter(queued.filter(is_late));
-        self.world.history.waive_writes(|id, _, _| late.contains(&id));
         self.world.history.check_completeness(&mut self.world.environment, branch);
         Ok(self.world.run_for(Duration::ZERO)?)
     }
@@ -191,11 +187,7 @@ impl Scenario<'_> {
         self.wait_until("a server is serving", |scenario| scenario.world.count_serving_servers() > 0)?;
         self.world.has_workload = false;
         clients.iter().for_each(|&index| self.world.increment_counter(index));
-        let mut shortage = ReportedShortage::default();
-        self.wait_until("every write is saved", |scenario| {
-            scenario.provide_space(&mut shortage);
-            clients.iter().all(|&index| scenario.world.devices[index].get_status().pending_write_count == 0)
-        })?;
+        self.wait_until_saved(&clients)?;
         let (reader, read_count) = (clients[0], self.world.devices[clients[0]].app.log_read_count);
         self.wait_until("a confirmed read succeeds", |scenario| {
             let has_succeeded = scenario.world.devices[reader].app.log_read_count > read_count;
@@ -203,6 +195,15 @@ impl Scenario<'_> {
                 scenario.world.read_log(reader);
             }
             has_succeeded
+        })
+    }
+
+    /// Requires that the pending writes of each of `clients` are saved.
+    fn wait_until_saved(&mut self, clients: &[usize]) -> StageResult {
+        let mut shortage = ReportedShortage::default();
+        self.wait_until("every write is saved", |scenario| {
+            scenario.provide_space(&mut shortage);
+            clients.iter().all(|&index| scenario.world.devices[index].get_status().pending_write_count == 0)
         })
     }
 
