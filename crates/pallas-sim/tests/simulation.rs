@@ -48,6 +48,23 @@ fn a_subscribed_record_with_an_own_saved_edit_is_readable_offline() {
 }
 
 #[test]
+fn a_write_that_an_upload_adds_during_the_healing_is_logged() {
+    assert_eq!(run_seed(2_430, Options { is_erasure_forced: true, ..Options::default() }).violations, [].into());
+}
+
+#[test]
+#[should_panic(expected = "follows each erasure of 1, but is erased")]
+fn a_salvaged_marker_keeps_a_put_that_follows_each_erasure() {
+    assert_eq!(run_seed(2_841, Options { is_erasure_forced: true, ..Options::default() }).violations, [].into());
+}
+
+#[test]
+#[should_panic(expected = "timeout while waiting until a server is serving")]
+fn a_spare_needs_no_excluded_device_for_unsealed_content() {
+    assert_eq!(run_seed(3_140, Options { is_flood_forced: true, ..Options::default() }).violations, [].into());
+}
+
+#[test]
 fn a_seed_replays_exactly_and_differs_from_the_next() {
     let run_range = |seeds| run_seeds(seeds, |seed| run_seed(seed, Options::default()));
     assert_eq!(run_range(0..10), run_range(0..10));
