@@ -36,7 +36,6 @@ No fix was tried for these known issues:
 
 | Case | Reason |
 |---|---|
-| `a_salvaged_marker_keeps_a_put_that_follows_each_erasure` | The author knew of an earlier rolled-back marker, of any record, so its `put` is in `InformedList::creations`. `find_author_knowledge` takes that for proof that it missed the salvaged marker, and the purge ignores that it knew of this branch's own erasure. Ignoring that proof in general may keep a value that the other branch erased later |
 | `a_spare_needs_no_excluded_device_for_unsealed_content` | An order copies the unsealed batches to the new ensemble, but not the content that they name. The server would have to place that content again before it serves |
 | `check_misses_standby_fault` | No message carries a standby's fault to the server |
 | `a_spare_that_lacks_the_root_names_its_holders` | The voters would need a new record with those names |

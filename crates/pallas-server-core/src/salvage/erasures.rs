@@ -125,9 +125,9 @@ impl LoggedErasures {
         record_digest.or_else(find_prefix_owner).unwrap_or_else(|| hash_key(&change.key))
     }
 
-    /// Returns which markers the author of `write_id` knew of, as far as the log says so.
-    pub fn iter_known_markers(&self, write_id: WriteId) -> impl Iterator<Item = BranchPosition> {
-        self.informed_writes.iter_ranges().filter(move |range| range.contains(write_id)).map(|range| range.marker)
+    /// Returns which marker the author of `write_id`, a write from another branch, knew of, if the log says so.
+    pub fn find_known_marker(&self, write_id: WriteId) -> Option<BranchPosition> {
+        self.informed_writes.items.iter().find(|range| range.contains(write_id)).map(|range| range.marker)
     }
 }
 

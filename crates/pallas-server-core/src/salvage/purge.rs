@@ -88,9 +88,14 @@ impl Replay {
         erasure: BranchErasure<'_>,
     ) -> QueryResult<Option<bool>> {
         let write_id = logged.id.write_id;
-        let stated = self.erasures.iter_known_markers(write_id).find_map(|known| self.knows_erasure(known, erasure));
+        let stated = self.erasures.find_known_marker(write_id).and_then(|known| self.knows_erasure(known, erasure));
         if stated.is_some() || logged.source != Source::Foreign {
             return Ok(stated);
+        }
+        // The author of a creation may also have known an erasure of this branch, so an older marker proves nothing.
+        let mut creations = self.erasures.informed_writes.creations.iter().filter(|range| range.contains(write_id));
+        if creations.any(|range| self.knows_erasure(range.marker, erasure) == Some(true)) {
+            return Ok(Some(true));
         }
         // A store still knows of the marker when it has joined this branch.
         for range in &self.erasures.informed_writes.items {
