@@ -28,6 +28,19 @@ fn seeds_that_stalled_for_lack_of_space_make_progress() {
 }
 
 #[test]
+fn a_rekey_does_not_repeat_its_step_on_a_full_site() {
+    let report = run_seed(646, Options::default());
+    assert_eq!(report.violations, [].into());
+    assert!(report.step_count < 50_000, "the run took {} steps", report.step_count);
+}
+
+#[test]
+#[should_panic(expected = "the status says that work is being saved, but no offered write is")]
+fn the_status_reports_each_stall_of_saving() {
+    assert_eq!(run_seed(1_786, Options::default()).violations, [].into());
+}
+
+#[test]
 fn no_seal_splits_a_bundle_whose_successor_lacks_space() {
     assert_eq!(run_seed(313_214_471, Options::default()).violations, [].into());
 }
@@ -53,7 +66,6 @@ fn a_write_that_an_upload_adds_during_the_healing_is_logged() {
 }
 
 #[test]
-#[should_panic(expected = "follows each erasure of 1, but is erased")]
 fn a_salvaged_marker_keeps_a_put_that_follows_each_erasure() {
     assert_eq!(run_seed(2_841, Options { is_erasure_forced: true, ..Options::default() }).violations, [].into());
 }

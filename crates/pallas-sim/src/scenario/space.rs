@@ -7,6 +7,7 @@ use pallas_device_core::space::SpaceUsage;
 use pallas_device_core::storage::Table;
 use pallas_server_core::ServerState;
 use pallas_server_core::archive::status::{Shortage, SpaceStatus};
+use pallas_wire::write::MAX_SMALL_ATTACHMENT_BYTES;
 
 use super::Scenario;
 use crate::environment::{Counter, Situation};
@@ -104,8 +105,11 @@ impl Scenario<'_> {
         let usage = node.storage.get_usage();
         let garbage_bytes = self.world.monitor.archive.sum_garbage_bytes(value, node.as_holder());
         let usage = SpaceUsage { free_bytes: usage.free_bytes + garbage_bytes, ..usage };
+        let settings = &self.world.environment.settings;
+        // A small attachment counts as a record (rule B3).
+        let attachment_bytes = if settings.upload_count > 0 { MAX_SMALL_ATTACHMENT_BYTES } else { 0 };
         let (write_bytes, headroom_percent) = match shortage {
-            Shortage::Records => (1_100 + 13 * self.world.environment.settings.padding_bytes as u64, 4),
+            Shortage::Records => (1_100 + (13 * settings.padding_bytes).max(attachment_bytes) as u64, 4),
             Shortage::Attachments => (LARGE_WRITE_COMPRESSED_BYTES, 8),
         };
         let root_bytes = value.archive.manifest.as_ref().map_or(0, |root| u64::from(root.content.size));

@@ -207,6 +207,10 @@ impl Rekeyer {
         excluded_positions: &BTreeSet<WritePosition>,
         is_local: impl Fn(Hash) -> bool,
     ) {
+        // A site whose writes wait for space drops every staged segment, so the step would repeat for ever.
+        if context.state.space.is_some_and(|space| space.is_blocking_writes()) {
+            return;
+        }
         if !self.is_step_due || !jobs.may_start(context, JobKind::Merge) {
             return;
         }
