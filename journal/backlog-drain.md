@@ -123,7 +123,7 @@ The pause is sampled four times a second from the status, and includes the start
 violation, a longest pause of 1.8 s and 1.96 GB. Another, of 700,000, had reached 2.2 GB a minute into its audit. Not measured: the p99 of a device without a backlog, which the lab does not report, `adverse.toml`, small increments,
 a spare of two cores, and small caps.
 
-### What stands in the way
+### What stood in the way then
 
 - **180 s.** From the first seal on, the drain saves about 4,500 writes a second, so 1.1 million would take about 230 s. The spare then uses 2.6 of its 4 cores, and the link
   carries 25 Mbit/s: backlogs wait at their limit, because only one seal runs at a time. By count, a cycle takes about 14 s for 63,000 writes. Its steps are serial: training, encoding,
@@ -136,3 +136,22 @@ a spare of two cores, and small caps.
 - **2 GB.** The longer runs reach it. The store's caches alone may take 640 MB, and the merges that follow the drain add to the peak. Which part grows was not measured.
 - **Short drains** are unchanged. Their backlogs are too small for blocks, and their time is the wait at the start of service and the ramp of the turns' spacing.
 - A new write still waits behind a bundle that is being applied.
+
+### Seals built ahead, and stated outcomes
+
+The next seal is now built while the current one is placed and published. It takes no space until then, so the ledger and the placer are unchanged, and a failed seal only drops
+it. A successor [takes over the tail's outcomes](tail-replay.md#stated-outcomes). Neither was measured alone. These runs had a virtual machine of 8 cores each, which the lab and
+600 devices shared with the spare; the lab reported each host as a bottleneck. None had a violation.
+
+| | Runs | Target |
+|---|--:|--:|
+| Drain of `backlog.toml --scale 0.25`, s | 225, 251 | 180 |
+| Longest pause, s | 1.7, 3.7 | 2 |
+| The spare's memory, GB | 1.99, 1.97 | 2 |
+| Ready after a second death 40 s into a drain, s | 34.0, 36.8, 34.9 | 1.2 times the next row |
+| Ready of the first spare, s | 24.8, 23.3, 23.3 | |
+
+The second spare starts 1 s after the death, and in the first run waited 3.9 s for its election. The rest is the transfer of the tail and of the drain's seals: the link is 90% busy until it serves.
+
+The drain is no faster than the estimate without this change. The spare now uses 76% of its cores and the link 78% of its airtime, so processor time is the next limit.
+In a profile, glibc's allocator took 20% of it. One run each with jemalloc and mimalloc, on an overloaded machine, showed nothing; compare them on an idle one.

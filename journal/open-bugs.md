@@ -31,6 +31,9 @@ these by reading or saw them once, and none has a test.
 - If a site is too full for the origins of a restored tail, and its server dies after the first seal, that tail keeps its wrong outcomes.
 - When a rebuild frees an older copy on a full disk, `has_safe_margin` trusts holders whose fragments of records have silent damage.
 - A drill passes on a deposed server with nothing sealed. A former primary's export may include discarded batches.
+- The camp under `records` did not settle, and in one seed none of 300 first loads finished ([where-the-time-goes.md](where-the-time-goes.md#the-camp)).
+- With `--erasures`, the simulator's seed 2285 once failed rule A2. That check now lets any holder's fragment go down to k + f, and the check of erased chunks accepts an erasure of any record. Both are weaker than their reasons need.
+- `flood_loses_no_sealed_write_and_no_write_of_a_surviving_author` once failed its set-up at a load average of 160, because a phone had replaced a tablet in the ensemble.
 
 No fix was tried for these known issues:
 

@@ -40,7 +40,10 @@ for all of them at once, and keeps the stripes of attachments. Index runs are sh
 | Time to saved, p99 | 253 ms | 1,134 ms |
 
 Steps and merges sent 359 MB of fragments, or 4.2 Mbit/s. At that rate 20 GB take about 46 minutes, against a target of 2 hours. The
-p99 misses its target of 500 ms. The run cannot separate the rewrite from the host, so it has to be repeated on a quiet machine.
+p99 misses its target of 500 ms. The run cannot separate the rewrite from the host, so it was repeated on a machine of its own.
+
+That run had a p99 of 7.6 s, and finished in 218 s: store turns were charged at a quarter of their airtime, probably by a ratio from the faster link of the preload. With a charge of at
+least their cost, two seeds had a p99 of 284 and 272 ms in the first 240 s of the rewrite. The first placed 77 MB meanwhile, so 20 GB would take about 80 minutes. No run had the full size.
 
 ## What failed
 
@@ -49,3 +52,4 @@ p99 misses its target of 500 ms. The run cannot separate the rewrite from the ho
 - A step first had the preconditions of a merge, and so waited for ever if one holder was full: 2 of 30 simulator seeds with floods. It now
   gives up full holders after four scans, as an erasure does.
 - A staged merge that waited for a full holder kept its inputs from any step: 1 of 300 seeds. It is now dropped after the same time.
+- A site whose writes wait for space drops every staged segment, so a step repeated three times a second: 1 of 2,000 seeds. None starts then.

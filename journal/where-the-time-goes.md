@@ -1,9 +1,179 @@
 # Where the time goes
 
 The tables are the lab's `times.md`; [its README](../crates/pallas-lab/README.md#where-the-time-goes) gives the method of each figure.
-All data was on a memory file system, so the time on disk says nothing about a real disk.
+All data but that of the camp's servers was on a memory file system, so the time on disk says little about a real disk.
 
-## The reference, at full size
+## At full size, on machines of their own
+
+The question for several machines: does the camp preload, rebuild and settle at full size under each policy, and where does its time go? One machine with other work
+lacks the memory. Each camp took six virtual machines of 5 to 8 cores: the link and the load, the two servers, and three for the devices. The other
+benchmarks were a second question, because each needs 8 idle cores; they had one such machine each. The machines' processors may differ by a factor of two.
+
+### The link's rows
+
+`reference.toml` without its later events and with a name index, seeds 62011 to 62013 on one preload. The build had the slots for long packets, but not the
+later pace at the onset of hidden stations, nor the charge for background stores. 0.4.0 was not run beside it. No finished run gave a wrong answer.
+
+| Link | Ready, s | Target | Searches, s | Drain, s |
+|---|--:|--:|--:|--:|
+| 50 Mbit/s | 70.9, 71.4, 71.9 | 68 | | 13, 15, 14 |
+| 25 Mbit/s | 141.9, 139.4, 143.0 | 140 | | 45, 38, 43 |
+| 15 Mbit/s | 263.8, 264.8, 263.9 | 230 | | 153, 161, 166 |
+| 3 cells of 20 | 57.4, 58.1, 57.9 | 62 | | 10, 10, 11 |
+| 300 Mbit/s | 16.7, 18.6, 17.9 | 18, with searches | 27, 29, 29 | 12, 11, 12 |
+| 5 cells of 150 | 13.4, 17.9, 12.8 | 14, with searches | 29, 40, 25 | 13, 18, 11 |
+| 2 hidden groups | 87.0, 84.0 | 75 | | 149, 139 |
+| 3 hidden groups | 88.3, 88.9 | 78 | | 144, 171 |
+| `adverse` | 85.4, 85.7, 89.5 | 80 | | 40, 42, 43 |
+| `adverse`, 3 hidden groups | 196.8, 167.0, 235.4 | 150 | | None settled |
+| `pockets` | 70.1, 71.1 | 77 | | 4, 4 |
+
+The lab reported its host as a bottleneck in 9 of these runs, among them all with five cells. In most hidden runs, the primary lost its quorum for 2 to 21 s when the load began.
+[pull-overheads.md](pull-overheads.md) and [link-slots.md](link-slots.md) say what stands in the way of each row.
+
+### The reference, seed 62013
+
+Ready after **71.9 s**. The limit is **54.0 s**: the 337.7 MB to copy, at 1 × 50 Mbit/s. The ratio is 1.33.
+
+| Phase | Ends at | Lasts | Server computing | On disk | Sending | Waiting | Airtime | Collided | Up | Down | Dropped packets |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| discovery and election | 0.7 s | 0.7 s | 4.9% | 0.0% | 4.7% | 90.3% | 37.8% | 5.9% | 299.0 kB | 242.4 kB | 1 |
+| handshakes, tail and manifest | 10.4 s | 9.6 s | 5.8% | 0.0% | 3.8% | 90.4% | 93.4% | 7.6% | 43.6 MB | 2.3 MB | 4 |
+| pull, until serving | 69.7 s | 59.3 s | 26.4% | 0.0% | 0.6% | 73.0% | 95.9% | 6.3% | 327.0 MB | 2.3 MB | 9 |
+| first saves and reads, until ready | 71.9 s | 2.2 s | 50.2% | 4.0% | 14.1% | 31.7% | 72.2% | 9.9% | 1.7 MB | 2.3 MB | 9 |
+| rest of the drain | 83.5 s | 11.6 s | 42.8% | 0.0% | 23.9% | 33.3% | 90.8% | 12.6% | 15.6 MB | 17.5 MB | 41 |
+
+| A device | Devices | 50% | 90% | Last | Why the last were last |
+|---|--:|--:|--:|--:|---|
+| has joined the new epoch | 418 | 1.9 s | 2.6 s | 69.8 s | 6 were out of range, 35 waited |
+| has sent its fragments | 418 | 37.8 s | 68.0 s | 69.7 s | 4 were out of range, 30 had more work, 7 waited |
+| has had a write saved | 418 | 70.8 s | 71.1 s | 78.4 s | 3 were out of range, 38 waited |
+| has drained its backlog | 418 | 77.6 s | 80.9 s | 83.5 s; 2 never | 4 were out of range, 32 had more work, 5 waited |
+
+| The first 71.1 s: until 90% of the devices have saved | Computing | On disk | Sending | Waiting |
+|---|--:|--:|--:|--:|
+| The server, of 4 cores | 24.1% | 0.1% | 1.5% | 74.3% |
+| A connected device, of one core | 0.1% | 0.0% | 0.2% | 99.7% |
+
+They waited for the link in 95.0% of that time, and beside an idle link in 5.0%.
+
+These requests are from the first minute, before any fault.
+
+| Request | Count | p50 | p99 | Unfinished |
+|---|--:|--:|--:|--:|
+| Time to saved | 14146 | 118.9 ms | 337.9 ms | 0 |
+| Confirmed read | 17757 | 112.8 ms | 296.7 ms | 58 |
+
+### The camp
+
+One run for each policy, seed 5201, on an earlier build: without the slots, the paced verification and the background uploads. The preload took 35 minutes.
+Importing 60 GB and 6 GB of photos took 13 to 16 minutes on 8 cores until its stripes were built, with 25 GB of files at the end. The servers' disks of 23 GB had no
+space for decoded blocks, so both served from compact ones.
+
+The placement first ran at 6 stripes a second, because the devices reported an access point on the unlimited link. It reached 85 once those reports were withdrawn.
+
+#### Policy `full`
+
+The site settled, and the audit found no violation. The machine of the link and the load was short of memory.
+
+Ready after **928.1 s**. The limit is **623.8 s**: the 7.0 GB to copy, at 3 × 30 Mbit/s. The ratio is 1.49.
+
+| Phase | Ends at | Lasts | Server computing | On disk | Sending | Waiting | Airtime | Collided | Up | Down | Dropped packets |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| discovery and election | 0.6 s | 0.6 s | 6.9% | 4.8% | 2.6% | 85.6% | 30.8% | 13.0% | 458.6 kB | 229.0 kB | 45 |
+| handshakes, tail and manifest | 46.4 s | 45.8 s | 20.4% | 2.7% | 0.9% | 75.9% | 82.0% | 18.7% | 345.9 MB | 4.7 MB | 5981 |
+| pull, until serving | 922.4 s | 876.0 s | 21.4% | 5.7% | 0.6% | 72.3% | 82.4% | 13.6% | 7.4 GB | 62.2 MB | 88677 |
+| first saves and reads, until ready | 928.1 s | 5.8 s | 44.2% | 12.1% | 9.7% | 34.0% | 35.6% | 10.2% | 2.2 MB | 6.7 MB | 109 |
+| rest of the drain | 1629.7 s | 701.6 s | 40.3% | 10.2% | 15.6% | 33.9% | 48.9% | 15.2% | 333.8 MB | 1.2 GB | 49969 |
+
+| A device | Devices | 50% | 90% | Last | Why the last were last |
+|---|--:|--:|--:|--:|---|
+| has joined the new epoch | 698 | 3.2 s | 5.7 s | 40.8 s | 8 were out of range, 17 had a slow radio, 44 waited |
+| has sent its fragments | 698 | 719.1 s | 860.4 s | 922.0 s | 30 were out of range, 5 had a slow radio, 29 had more work, 5 waited |
+| has had a write saved | 698 | 925.3 s | 927.8 s | 1017.0 s | 13 were out of range, 55 had a slow radio, 1 waited |
+| has drained its backlog | 698 | 1065.4 s | 1343.8 s | 1629.8 s | 15 were out of range, 43 had a slow radio, 9 had more work, 2 waited |
+| has current subscriptions | 698 | 986.8 s | 1506.9 s | 1676.3 s; 2 never | 69 were out of range |
+
+| The first 927.8 s: until 90% of the devices have saved | Computing | On disk | Sending | Waiting |
+|---|--:|--:|--:|--:|
+| The server, of 4 cores | 21.5% | 5.6% | 0.7% | 72.2% |
+| A connected device, of one core | 0.1% | 0.0% | 0.3% | 99.5% |
+
+They waited for the link in 82.1% of that time, and beside an idle link in 17.9%.
+
+These requests are from the first minute, before any fault.
+
+| Request | Count | p50 | p99 | Unfinished |
+|---|--:|--:|--:|--:|
+| Time to saved | 14262 | 263.9 ms | 5279.7 ms | 0 |
+| Confirmed read | 18222 | 244.4 ms | 5881.9 ms | 85 |
+| Search | 602 | 279.0 ms | 10092.5 ms | 6 |
+| Photo, until saved | 5 | 6098.9 ms | 995622.9 ms | 0 |
+| Download of a photo | 10 | 2258.9 ms | 6058.0 ms | 0 |
+| Lag of a subscription | 10227 | 1119.2 ms | 2316.3 ms | 0 |
+
+#### Policy `records`
+
+**It did not settle.** 32 minutes after the spare's start, 155,394 writes were unsaved on connected devices, and the run was stopped before its audit. The cause was
+not examined. In the last phase the copy of the photos ran at about 1 MB/s, and 258,535 packets were dropped. Repeat it with the slots and background uploads first.
+
+Ready after **168.1 s**. The limit is **106.4 s**: the 1.2 GB to copy, at 3 × 30 Mbit/s. The ratio is 1.58.
+
+| Phase | Ends at | Lasts | Server computing | On disk | Sending | Waiting | Airtime | Collided | Up | Down | Dropped packets |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| discovery and election | 0.7 s | 0.7 s | 4.3% | 0.0% | 2.1% | 93.6% | 30.8% | 14.3% | 445.7 kB | 192.4 kB | 54 |
+| handshakes, tail and manifest | 48.3 s | 47.6 s | 16.0% | 1.3% | 0.9% | 81.8% | 84.7% | 17.9% | 371.3 MB | 4.9 MB | 4460 |
+| pull, until serving | 162.0 s | 113.7 s | 58.4% | 3.2% | 1.5% | 36.9% | 80.2% | 8.5% | 947.6 MB | 19.2 MB | 1868 |
+| first saves and reads, until ready | 168.1 s | 6.1 s | 50.2% | 6.3% | 10.8% | 32.8% | 45.9% | 15.0% | 2.7 MB | 7.7 MB | 454 |
+| rest of the drain (unfinished) | 1915.2 s | 1747.1 s | 33.5% | 3.4% | 7.6% | 55.6% | 55.0% | 17.8% | 3.1 GB | 1.5 GB | 258535 |
+
+| A device | Devices | 50% | 90% | Last | Why the last were last |
+|---|--:|--:|--:|--:|---|
+| has joined the new epoch | 698 | 3.9 s | 6.4 s | 45.5 s | 7 were out of range, 16 had a slow radio, 46 waited |
+| has sent its fragments | 698 | 121.4 s | 149.1 s | 158.6 s | 9 were out of range, 17 had a slow radio, 43 waited |
+| has had a write saved | 698 | 164.9 s | 167.5 s | 238.9 s; 1 never | 10 were out of range, 45 had a slow radio, 14 waited |
+| has drained its backlog | 698 | 198.5 s | 355.4 s | 1572.5 s; 35 never | 24 were out of range, 19 had a slow radio, 13 had more work, 13 waited |
+| has current subscriptions | 698 | 620.8 s | 1650.8 s | 1914.9 s; 1 never | 67 were out of range, 2 had a slow radio |
+
+| The first 167.5 s: until 90% of the devices have saved | Computing | On disk | Sending | Waiting |
+|---|--:|--:|--:|--:|
+| The server, of 4 cores | 46.0% | 2.8% | 1.6% | 49.6% |
+| A connected device, of one core | 0.1% | 0.0% | 0.3% | 99.5% |
+
+They waited for the link in 80.1% of that time, and beside an idle link in 19.9%.
+
+These requests are from the first minute, before any fault.
+
+| Request | Count | p50 | p99 | Unfinished |
+|---|--:|--:|--:|--:|
+| Time to saved | 14262 | 189.8 ms | 1218.6 ms | 33 |
+| Confirmed read | 18222 | 175.5 ms | 911.9 ms | 61 |
+| Search | 602 | 219.0 ms | 1051.6 ms | 4 |
+| Photo, until saved | 5 | 4567.0 ms | - | 1 |
+| Download of a photo | 10 | 1197.1 ms | 2658.3 ms | 0 |
+| Lag of a subscription | 10227 | 1099.8 ms | 2256.9 ms | 0 |
+
+Under both policies the pull uses 80 to 85% of the airtime, and 9 to 19% of the accesses collide. The first progress is reported only after 46 s.
+
+### The apps' benchmarks
+
+The same build and seeds as the link's rows, unless a row says otherwise.
+
+| Scenario | Result | Target |
+|---|---|---|
+| `apps.toml --scale 0.2`: p99 to saved; p99 lag | 660, 784, 477 ms; 2.4 s | 500 ms; 5 s |
+| Its rebuild: ready; the same without subscriptions | 22.6, 21.3, 20.8 s; 21.2, 21.0, 20.4 s | 3 s more |
+| From ready until current | 37, 66, 77 s | 30 s |
+| 150 subscribers to all, one seed: p99 to saved; p99 lag | 410 ms; 11.1 s | 700 ms; 5 s |
+| 420 subscribers to all | Still loading after 15 minutes on the unlimited link, and stopped | |
+| First load of 37,000 cards | 5.2, 10.1, 10.6 s | 5 s |
+| 300 loads at once | 208, 214 s, and **none finished within 230 s** in the third seed | 180 s |
+| The same with the final order of jobs, seed 62021 | Median 162 s, and 71 unfinished after 230 s | |
+| `photo-copy.toml`: complete copy; p99 to saved meanwhile | 325, 306, 344 s; 1.04, 0.96, 1.16 s | 1 s |
+| The same on an idle site | 138, 132, 131 s | |
+| `photo-uploads.toml`: p99 of the other writes | 0.87 s, 3.6 s, and over 1% unfinished. Over half of the photos were unfinished | 1 s |
+
+## The reference, before the schedule for each cell
 
 The rebuild of `reference.toml` with a name index: the server is destroyed at 15 s and the spare starts at 75 s. The machine had 32 cores
 and ran nothing else. The releases alternated, on seeds 7701 to 7703 and one preload each, under one build of the lab. The two links
@@ -51,15 +221,7 @@ The second phase ends when the status first reports fetched bytes. On 0.4.0 that
 was running, and only its first report was late; the cause was not examined. The pull has no tail: 1.1 s lie between the 90% and the last.
 What stands in the way is the link, which is 92% busy and carries 5.2 of its 6.25 MB/s.
 
-## The camp
-
-The question for several machines: does the camp preload, rebuild and settle at full size under each policy, and where does its time go? One machine with other work
-lacks the memory. Each site takes six machines of 8 cores: the link and the load, the two servers, and three for the devices. The rows of the link's table are a
-second question, because each needs 8 idle cores for 12 minutes.
-
-**The camp has not run at full size.** One attempt, on 0.4.0, ran out of memory on a shared machine of 125 GB after 42 minutes of preload, with 40% of the
-fragments placed. The import keeps 29 GB of staged input until it commits, beside 25 GB of store and stripes and about 31 GB of fragments; the subscriptions
-would add about 14 GB later. It needs about 110 GB of memory and disk together, and about 90 minutes.
+## The camp on 0.4.0, at a fifth of its size
 
 This is one run of 0.4.0 with `--scale 0.2 --seed 41`: all 1,000 devices and the whole load, with 12 GB of history, 1.2 GB of photos and about 1,800 cards on
 each subscriber. **Other work kept all cores busy in 85% of its seconds**, and 1% of the packets were over 11 ms late and 1% of the requests over 0.6 s, so
@@ -90,7 +252,7 @@ Ready after **345.5 s**. The limit is **125.4 s**: the 1.4 GB to copy, at 3 × 3
 
 They waited for the link in 79.4% of that time, and beside an idle link in 20.6%.
 
-### Requests in the camp
+### Its requests
 
 | Request | Count | p50 | p99 | Unfinished |
 |---|--:|--:|--:|--:|
