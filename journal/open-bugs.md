@@ -33,6 +33,7 @@ these by reading or saw them once, and none has a test.
 - A drill passes on a deposed server with nothing sealed. A former primary's export may include discarded batches.
 - The camp under `records` did not settle, and in one seed none of 300 first loads finished ([where-the-time-goes.md](where-the-time-goes.md#the-camp)).
 - With `--erasures`, the simulator's seed 2285 once failed rule A2. That check now lets any holder's fragment go down to k + f, and the check of erased chunks accepts an erasure of any record. Both are weaker than their reasons need.
+- After many revocations, a write and its seal cost seven voters 43 kB instead of 18 kB in one of three runs, on a loaded machine.
 - `flood_loses_no_sealed_write_and_no_write_of_a_surviving_author` once failed its set-up at a load average of 160, because a phone had replaced a tablet in the ensemble.
 
 No fix was tried for these known issues:
@@ -40,6 +41,7 @@ No fix was tried for these known issues:
 | Case | Reason |
 |---|---|
 | `a_spare_needs_no_excluded_device_for_unsealed_content` | An order copies the unsealed batches to the new ensemble, but not the content that they name. The server would have to place that content again before it serves |
+| `upload_refused_on_small_store` | 0.4.0 passes. The refusal comes once fragments, also the attachment's own, fill 1.9 MB of the store. Content is then limited to half of the outbox's share, 280 kB, which is about one chunk. That this is the cause is not confirmed |
 | `check_misses_standby_fault` | No message carries a standby's fault to the server |
 | `a_spare_that_lacks_the_root_names_its_holders` | The voters would need a new record with those names |
 | `a_full_site_serves_a_read_of_a_record_whose_write_waits_for_space` | An answer does not say whether it includes a write in the gap, so an overlay could apply an increment twice |
