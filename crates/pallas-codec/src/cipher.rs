@@ -61,7 +61,7 @@ impl DataKey {
         Ok(plaintext)
     }
 
-    fn create_aead_key(&self) -> LessSafeKey {
+    pub(crate) fn create_aead_key(&self) -> LessSafeKey {
         let key = UnboundKey::new(&CHACHA20_POLY1305, &self.derive_subkey("pallas aead").0);
         LessSafeKey::new(key.expect("ChaCha20 takes a 32-byte key"))
     }

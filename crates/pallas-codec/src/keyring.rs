@@ -27,6 +27,11 @@ impl KeyId {
     pub fn from_ciphertext(ciphertext: &[u8]) -> Self {
         split_key_id(ciphertext).0
     }
+
+    /// Returns the first [`KEY_HEADER_SIZE`] bytes of a ciphertext that names this key.
+    pub(crate) fn encode_header(self) -> Vec<u8> {
+        [&KEY_ID_PREFIX[..], &self.0].concat()
+    }
 }
 
 /// Precedes the key id in a ciphertext of any key but the initial one. A ciphertext of the initial key starts with a
@@ -187,7 +192,7 @@ impl Keyring {
     /// Encrypts under the key `id`, which the keyring must have.
     pub fn encrypt_with(&self, id: KeyId, domain: &str, plaintext: &[u8]) -> Vec<u8> {
         let ciphertext = self.find_key(id).expect("the keyring has key `id`").encrypt(domain, plaintext);
-        if id == KeyId::INITIAL { ciphertext } else { [&KEY_ID_PREFIX[..], &id.0, &ciphertext].concat() }
+        if id == KeyId::INITIAL { ciphertext } else { [id.encode_header(), ciphertext].concat() }
     }
 
     /// Decrypts the output of [`Self::encrypt`] for the same `domain`, under the key that it names.

@@ -15,6 +15,7 @@ pub mod mutation;
 #[cfg(test)]
 mod property_testing;
 pub mod rekey;
+pub mod seekable;
 pub mod signing;
 pub mod stream_compression;
 pub mod versioned;

@@ -93,6 +93,12 @@ pub fn split_sections(block: &[u8]) -> Result<Option<Vec<Bytes>>, DecodeError> {
     Ok(Some(sections.iter().map(|section| FORMAT.encode(section).into()).collect()))
 }
 
+/// Returns the block that [`split_sections`] splits into `sections`, which the dictionary `dictionary_hash` has encoded.
+pub fn join_sections(dictionary_hash: Hash, sections: &[Bytes]) -> Result<Vec<u8>, DecodeError> {
+    let sections = sections.iter().map(|section| FORMAT.decode(section)).collect::<Result<_, _>>()?;
+    Ok(FORMAT.encode(&Layout::Static { dictionary_hash: Some(dictionary_hash), sections }))
+}
+
 impl Dictionary {
     /// Encodes `entries` in the smaller of the two layouts. Any order is preserved, but the order by key and position
     /// compresses best. Their raw size must not exceed [`MAX_BLOCK_RAW_SIZE`].
@@ -114,6 +120,22 @@ impl Dictionary {
             true => Layout::Static { dictionary_hash: self.hash, sections },
             false => Layout::Adaptive { dictionary_hash: self.hash, sections },
         })
+    }
+
+    /// Returns the hash of the encoded dictionary, if it has the models of static sections.
+    pub fn get_static_hash(&self) -> Option<Hash> {
+        self.hash.filter(|_| self.sections.is_static())
+    }
+
+    /// Encodes `entries` as sections of a quarter of the usual size, for [`Self::visit_section`], and returns each with
+    /// its number of entries. [`Self::get_static_hash`] must return a hash.
+    pub fn encode_small_sections(&self, entries: &[LogEntry]) -> Vec<(usize, Bytes)> {
+        let mut sections = Vec::new();
+        Encoder::new(self).with_small_sections().for_each_section(entries, |encoder, entries| {
+            let section = encoder.finish_section(entries.len(), sum_raw_size(entries), None);
+            sections.push((entries.len(), FORMAT.encode(&section).into()));
+        });
+        sections
     }
 
     /// Decodes a block that was encoded with this dictionary or with the empty one.

@@ -4,6 +4,7 @@
 //! add indexes later, and they decode together with the old ones.
 
 mod engine;
+mod interleaving;
 mod tag;
 #[cfg(test)]
 mod tests;
@@ -13,6 +14,8 @@ use std::collections::BTreeMap;
 use reed_solomon_simd::rate::{LowRateDecoder, LowRateEncoder, RateDecoder, RateEncoder};
 
 use self::engine::ShortCodeEngine;
+pub use self::interleaving::{decode_range, extract_rows, get_fragment_prefix_size, get_rows};
+use self::interleaving::{deinterleave_data, interleave_data, is_interleaved};
 pub use self::tag::{FRAGMENT_TAG_SIZE, FragmentAuthenticator, InvalidFragmentTag};
 
 /// Every fragment index is below this bound.
@@ -20,7 +23,7 @@ pub const MAX_FRAGMENTS: usize = 1024;
 /// The largest k.
 pub const MAX_DATA_FRAGMENTS: usize = 255;
 
-/// Ends the data and starts the zero padding, so that decoding needs no data length.
+/// Ends contiguous data and starts the zero padding, so that decoding needs no data length.
 const PADDING_MARKER: u8 = 0x80;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -55,8 +58,12 @@ pub fn encode_fragments(data: &[u8], data_count: usize, indexes: impl IntoIterat
 
     let fragment_size = get_fragment_size(data.len(), data_count);
     let mut padded = vec![0; fragment_size * data_count];
-    padded[..data.len()].copy_from_slice(data);
-    padded[data.len()] = PADDING_MARKER;
+    if is_interleaved(data, data_count) {
+        interleave_data(data, data_count, &mut padded);
+    } else {
+        padded[..data.len()].copy_from_slice(data);
+        padded[data.len()] = PADDING_MARKER;
+    }
     let originals: Vec<&[u8]> = padded.chunks(fragment_size).collect();
     if data_count == 1 || max_index < data_count {
         return indexes.iter().map(|index| originals[index % data_count].to_vec()).collect();
@@ -71,6 +78,25 @@ pub fn decode_fragments<F: AsRef<[u8]>>(
     data_count: usize,
     fragments: impl IntoIterator<Item = (usize, F)>,
 ) -> Result<Vec<u8>, ErasureError> {
+    let mut data = decode_padded(data_count, fragments)?;
+    let data_size = match data.last() {
+        None | Some(&(0 | PADDING_MARKER)) => {
+            data.iter().rposition(|&byte| byte != 0).filter(|&offset| data[offset] == PADDING_MARKER)
+        }
+        Some(&padding_length) => {
+            data = deinterleave_data(&data, data_count);
+            data.len().checked_sub(padding_length.into())
+        }
+    };
+    data.truncate(data_size.ok_or(ErasureError::InconsistentFragments)?);
+    Ok(data)
+}
+
+/// Returns the concatenated original fragments.
+fn decode_padded<F: AsRef<[u8]>>(
+    data_count: usize,
+    fragments: impl IntoIterator<Item = (usize, F)>,
+) -> Result<Vec<u8>, ErasureError> {
     let fragments: BTreeMap<usize, F> = fragments.into_iter().collect();
     let selected: Vec<(usize, &[u8])> =
         fragments.iter().take(data_count).map(|(&index, fragment)| (index, fragment.as_ref())).collect();
@@ -82,12 +108,10 @@ pub fn decode_fragments<F: AsRef<[u8]>>(
     if selected.iter().any(|(_, fragment)| fragment.len() != last_fragment.len()) {
         return Err(ErasureError::InconsistentFragments);
     }
-    let padded = if data_count == 1 || max_index < data_count {
-        selected.iter().map(|&(_, fragment)| fragment).collect::<Vec<_>>().concat()
-    } else {
-        restore_originals(&selected, max_index + 1 - data_count).map_err(|_| ErasureError::InconsistentFragments)?
-    };
-    remove_padding(padded)
+    if data_count == 1 || max_index < data_count {
+        return Ok(selected.iter().map(|&(_, fragment)| fragment).collect::<Vec<_>>().concat());
+    }
+    restore_originals(&selected, max_index + 1 - data_count).map_err(|_| ErasureError::InconsistentFragments)
 }
 
 fn validate_parameters(data_count: usize, max_index: usize) -> Result<(), ErasureError> {
@@ -130,11 +154,5 @@ fn restore_originals(fragments: &[(usize, &[u8])], recovery_count: usize) -> Res
         }
     }
     decoder.decode()?.restored_original_iter().for_each(|(index, original)| store_original(index, original));
-    Ok(padded)
-}
-
-fn remove_padding(mut padded: Vec<u8>) -> Result<Vec<u8>, ErasureError> {
-    let data_size = padded.iter().rposition(|&byte| byte != 0).filter(|&offset| padded[offset] == PADDING_MARKER);
-    padded.truncate(data_size.ok_or(ErasureError::InconsistentFragments)?);
     Ok(padded)
 }

@@ -5,6 +5,7 @@ use super::*;
 use crate::cipher::DataKey;
 use crate::hash::Hash;
 use crate::keyring::Keyring;
+use crate::seekable::SeekableCipher;
 
 const DATA: &[u8] = b"Any k of the n fragments decode this stripe, whichever devices hold them.";
 
@@ -65,5 +66,44 @@ fn matches_the_golden_vector() {
     assert_eq!(
         Hash::compute(&fragments.concat()).to_string(),
         "da1c6714cef071cbf7abf550f873a91aa3d19d6c1885ea93e3bf2b445a134626"
+    );
+}
+
+fn create_seekable_data(body: &[u8]) -> Vec<u8> {
+    SeekableCipher::encrypt_parts(&Keyring::new(DataKey([1; 32])), "test", &[body])
+}
+
+#[test]
+fn decodes_any_range_of_seekable_data_from_the_rows_of_any_k_fragments() {
+    let mut rng = StdRng::seed_from_u64(2);
+    for _ in 0..300 {
+        let data_count = [1, 2, 3, 7, 12, 24, 63][rng.random_range(0..7)];
+        let data = create_seekable_data(&vec![0; rng.random_range(0..6000)]);
+        let indexes = rand::seq::index::sample(&mut rng, 96, data_count.into());
+        let fragments = Vec::from_iter(indexes.iter().zip(encode_fragments(&data, data_count.into(), indexes.iter())));
+        assert_eq!(decode_fragments(data_count.into(), fragments.clone()).as_ref(), Ok(&data));
+
+        let start = rng.random_range(0..data.len() as u32);
+        let range = start..rng.random_range(start..data.len() as u32) + 1;
+        let rows = get_rows(range.clone(), data_count);
+        let extracts =
+            fragments.iter().map(|(index, fragment)| (*index, extract_rows(fragment, rows.clone()).unwrap()));
+        assert_eq!(
+            decode_range(data_count, range.clone(), extracts).unwrap(),
+            data[start as usize..range.end as usize]
+        );
+
+        let prefix_size = (get_fragment_prefix_size(range.end, data_count) as usize).min(fragments[0].1.len());
+        let prefixes = fragments.iter().map(|(index, fragment)| (*index, &fragment[..prefix_size]));
+        assert_eq!(decode_range(data_count, 0..range.end, prefixes).unwrap(), data[..range.end as usize]);
+    }
+}
+
+#[test]
+fn interleaved_fragments_match_the_golden_hash() {
+    let fragments = encode_fragments(&create_seekable_data(&DATA.repeat(3)), 3, [0, 2, 40]);
+    assert_eq!(
+        hex::encode(Hash::compute(&fragments.concat()).0),
+        "05bee2c45e3f772e644a15a93909fdb83a73ab168138c9aa491618db1d140716"
     );
 }

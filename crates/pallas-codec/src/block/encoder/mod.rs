@@ -73,6 +73,7 @@ struct Hints {
     text_class: Option<usize>,
     /// The raw size of the next static section, or 0 before the first.
     section_size: usize,
+    has_small_sections: bool,
 }
 
 /// The choices last made at a path, which are repeated where the text allows several.

@@ -6,6 +6,8 @@ use crate::entry::LogEntry;
 
 /// The cells, observations and words of a static section, which set the time that a point read takes.
 const TARGET_EVENT_COUNT: usize = 8_000;
+/// The same for a section that a read may have to fetch over the link.
+const SMALL_EVENT_COUNT: usize = 2_000;
 /// The range of the raw size at which a static section ends.
 const MIN_SECTION_SIZE: usize = 16 << 10;
 const MAX_SECTION_SIZE: usize = 1 << 20;
@@ -31,6 +33,11 @@ pub fn split_records(entries: &[LogEntry], run_size: usize) -> impl Iterator<Ite
 }
 
 impl Encoder<'_> {
+    pub fn with_small_sections(mut self) -> Self {
+        self.hints.has_small_sections = true;
+        self
+    }
+
     /// Turns `entries` into cells, and calls `finish_section` after each section. With adaptive models there is one,
     /// unless the data has more cells than the encoder may hold.
     pub fn for_each_section(
@@ -51,7 +58,8 @@ impl Encoder<'_> {
             let encoded_size = sum_raw_size(&section[..encoded_count]);
             if encoded_count == section.len() {
                 let event_count = self.cells.get_event_count() + self.word_count;
-                self.hints.section_size = (encoded_size * TARGET_EVENT_COUNT / event_count).min(MAX_SECTION_SIZE);
+                let target_count = if self.hints.has_small_sections { SMALL_EVENT_COUNT } else { TARGET_EVENT_COUNT };
+                self.hints.section_size = (encoded_size * target_count / event_count).min(MAX_SECTION_SIZE);
                 finish_section(self, section);
                 entries = &entries[encoded_count..];
             } else {

@@ -47,6 +47,20 @@ fn decodes_each_section_and_its_headers_alone() {
 }
 
 #[test]
+fn small_sections_of_a_small_dictionary_join_into_a_block() {
+    let builder = DictionaryBuilder::new(1 << 20).with_sections(true).with_small_tables();
+    builder.add_entries(&TRAINING_ENTRIES);
+    let dictionary = Dictionary::decode(&builder.finish()).unwrap();
+    let (counts, sections): (Vec<_>, Vec<_>) = dictionary.encode_small_sections(&TRAINING_ENTRIES).into_iter().unzip();
+    assert!(sections.len() > split_sections(&dictionary.encode_block(&TRAINING_ENTRIES)).unwrap().unwrap().len());
+    assert_eq!(counts.iter().sum::<usize>(), TRAINING_ENTRIES.len());
+
+    let block = join_sections(dictionary.get_static_hash().unwrap(), &sections).unwrap();
+    assert!(dictionary.decode_block(&block).unwrap() == *TRAINING_ENTRIES);
+    assert_eq!(split_sections(&block).unwrap(), Some(sections));
+}
+
+#[test]
 fn offers_no_sections_of_other_layouts() {
     for block in [DICTIONARY.encode_block(&TRAINING_ENTRIES), encode_rows(&TRAINING_ENTRIES)] {
         assert_eq!(split_sections(&block), Ok(None));

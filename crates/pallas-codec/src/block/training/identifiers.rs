@@ -13,6 +13,8 @@ use crate::entry::LogEntry;
 
 /// Fills a hash table of 2^23 buckets, which takes 143 MB.
 const MAX_TRACKED_COUNT: usize = 7 << 20;
+/// The limit on the identifiers of a small dictionary, which take about 17 bytes each.
+const SMALL_SHARED_COUNT: usize = 1 << 21;
 /// Smaller groups are merged.
 const MIN_GROUP_SIZE: usize = 64;
 
@@ -63,11 +65,16 @@ pub struct IdentifierCollector {
     /// The key hash of the first record and the origin, by the identifier's hash. A collision only costs a few bits.
     tracked: HashMap<u32, (u32, Origin)>,
     shared: Vec<u128>,
+    is_small: bool,
 }
 
 impl IdentifierCollector {
     /// Replaces the key hash once an identifier is in `shared`.
     const IS_SHARED: u32 = 0;
+
+    pub fn create_small() -> Self {
+        Self { is_small: true, ..Self::default() }
+    }
 
     pub fn add_occurrence(&mut self, Occurrence { identifier, key_hash, origin }: Occurrence) {
         let has_capacity = self.tracked.len() + 1 < MAX_TRACKED_COUNT;
@@ -78,7 +85,7 @@ impl IdentifierCollector {
                 let (first_key_hash, least_origin) = entry.into_mut();
                 *least_origin = origin.min(*least_origin);
                 if ![key_hash, Self::IS_SHARED].contains(first_key_hash)
-                    && self.shared.len() < MAX_SHARED_IDENTIFIER_COUNT
+                    && self.shared.len() < if self.is_small { SMALL_SHARED_COUNT } else { MAX_SHARED_IDENTIFIER_COUNT }
                 {
                     *first_key_hash = Self::IS_SHARED;
                     self.shared.push(identifier);

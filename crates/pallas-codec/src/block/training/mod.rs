@@ -88,6 +88,14 @@ impl DictionaryBuilder {
         Self { has_sections, ..self }
     }
 
+    /// Keeps the dictionary small, for a reader that has to fetch it before any section: it gets coarse curves instead of
+    /// the timeline table, and fewer identifiers. The blocks grow by more than that saves.
+    pub fn with_small_tables(self) -> Self {
+        let (timeline, identifiers) =
+            (TimelineCollector::create_small().into(), IdentifierCollector::create_small().into());
+        Self { timeline, identifiers, ..self }
+    }
+
     /// Adds the `entries` of a block, in their final order. Add each block of the segment once, in any order.
     pub fn add_entries(&self, entries: &[LogEntry]) {
         self.sampler.add_entries(entries);

@@ -15,6 +15,8 @@ const MAX_DEVICE_NAME_LENGTH: usize = 256;
 /// The curves start with a point at each position or sequence that is a multiple of these.
 const MIN_TIME_STRIDE: i64 = 4;
 const MIN_SEQUENCE_STRIDE: i64 = 32;
+/// The limit on the points of each kind in a small dictionary.
+const SMALL_POINT_COUNT: usize = 1 << 16;
 /// Slots are allocated in chunks of this many positions.
 const CHUNK_LENGTH: u64 = 1 << 14;
 
@@ -23,6 +25,7 @@ pub struct TimelineCollector {
     author_indexes: HashMap<Author, usize>,
     /// By the position divided by `CHUNK_LENGTH`. `None` once the table would be too long.
     chunks: Option<BTreeMap<u64, Vec<TimelineSlot>>>,
+    max_point_count: usize,
     time_stride: i64,
     time_points: Vec<Point>,
     sequence_stride: i64,
@@ -34,6 +37,7 @@ impl Default for TimelineCollector {
         Self {
             author_indexes: HashMap::default(),
             chunks: Some(BTreeMap::new()),
+            max_point_count: MAX_POINT_COUNT,
             time_stride: MIN_TIME_STRIDE,
             time_points: Vec::new(),
             sequence_stride: MIN_SEQUENCE_STRIDE,
@@ -43,13 +47,17 @@ impl Default for TimelineCollector {
 }
 
 impl TimelineCollector {
+    pub fn create_small() -> Self {
+        Self { chunks: None, max_point_count: SMALL_POINT_COUNT, ..Self::default() }
+    }
+
     pub fn add_entries(&mut self, entries: &[LogEntry]) {
         entries.iter().for_each(|entry| self.add_entry(entry));
-        while self.time_points.len() > MAX_POINT_COUNT {
+        while self.time_points.len() > self.max_point_count {
             self.time_stride = self.time_stride.saturating_mul(2);
             self.time_points.retain(|point| is_sampled(point.position, self.time_stride));
         }
-        while self.sequence_points.iter().map(|(_, points)| points.len()).sum::<usize>() > MAX_POINT_COUNT {
+        while self.sequence_points.iter().map(|(_, points)| points.len()).sum::<usize>() > self.max_point_count {
             self.sequence_stride = self.sequence_stride.saturating_mul(2);
             for (_, points) in &mut self.sequence_points {
                 points.retain(|point| is_sampled(point.value, self.sequence_stride));
