@@ -599,6 +599,8 @@ fn a_row_of_unknown_words_that_interrupts_a_table_needs_the_header_line() {
         "id,titre\n1,30\n2,41\ncontrol,negative\n3,70\n",
         "id,age,ward\nP1,30,a\nP2,41,b\nsku,colour\nx,red\n",
         "id,ward\na,north\nb,south\n\nsku,litres\nx,70\n",
+        "id,ward\na,north\nb,south\n\nsku,colour\nx,red\n",
+        "Id,Ward\nA,North\nB,South\n,\nSku,Colour\nX,Red\n",
         "id,age,weight\nP1,30,60\nP2,41,70\n\ndistrict,2024,2025\nnorth,70,80\n",
     ] {
         assert_refused("t.csv", file, "", "pass --header-line 1 if it is data");
@@ -607,10 +609,16 @@ fn a_row_of_unknown_words_that_interrupts_a_table_needs_the_header_line() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn a_second_table_of_only_text_is_refused() {
-    let result = read_changes("t.csv", "id,ward\na,north\nb,south\n\nsku,colour\nx,red\n", "");
-    assert!(result.is_err(), "known issue: the second table is imported under the first one's names");
+fn an_empty_row_within_a_table_of_texts_is_skipped_if_the_rows_after_it_continue_the_table() {
+    for file in [
+        "id,ward\na,north\nb,south\n\nc,north\nd,east\n",
+        "id,ward\na,north\nb,south\n\nc,east\nd,south\n",
+        "id,language\nhu,Hungarian\nit,Italian\n\nfr,French\nde,German\n",
+        "id,ward\n\na,north\n\nb,south\n\nc,east\n\nd,west\n",
+        "id,ward\nx1,north\nk2,south\n\nb7,east\nd9,west\n",
+    ] {
+        assert_eq!(read_records("t.csv", file, "").len(), 4, "{file:?}");
+    }
 }
 
 #[test]

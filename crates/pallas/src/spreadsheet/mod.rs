@@ -282,7 +282,7 @@ impl<'a> SpreadsheetReader<'a> {
 
     fn interrupts_table(&mut self, row: &Row) -> bool {
         self.fill_lookahead(1);
-        matches!(self.lookahead.front(), Some(Ok(next_row)) if self.shape.is_interrupted_by(row, next_row))
+        matches!(self.lookahead.front(), Some(Ok(next_row)) if self.shape.is_interrupted_by(&self.columns, row, next_row))
     }
 
     fn is_above_value(&mut self, row: &Row) -> bool {

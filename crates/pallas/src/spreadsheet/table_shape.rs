@@ -1,15 +1,21 @@
 //! Notices a row that may be the header of another table, whatever its words are, by the kinds of the cells around it.
 
+use std::collections::HashSet;
+
 use csv::StringRecord;
 use itertools::Itertools;
 
 use super::Row;
 use super::header::{is_name, is_value};
 
-#[derive(Clone, Copy, Default)]
+/// A column with fewer different texts is likely to repeat one.
+const MAX_REMEMBERED_TEXT_COUNT: usize = 1000;
+
+#[derive(Clone, Default)]
 struct ColumnShape {
     has_values: bool,
     has_names: bool,
+    texts: HashSet<String>,
 }
 
 /// What the data rows so far have in common.
@@ -19,6 +25,8 @@ pub(super) struct TableShape {
     last_cells: StringRecord,
     /// The line after the last row.
     next_line: u64,
+    /// Whether the last row followed an empty line, as all do in a file with doubled line ends.
+    is_spaced: bool,
 }
 
 impl TableShape {
@@ -27,14 +35,18 @@ impl TableShape {
         for (column, cell) in self.columns.iter_mut().zip(row.cells.iter().map(str::trim)) {
             column.has_values = column.has_values || is_value(cell);
             column.has_names = column.has_names || is_name(cell);
+            if column.texts.len() < MAX_REMEMBERED_TEXT_COUNT && is_name(cell) && !column.texts.contains(cell) {
+                column.texts.insert(cell.to_owned());
+            }
         }
+        self.is_spaced = self.next_line == 0 || row.line > self.next_line;
         self.last_cells.clone_from(&row.cells);
         self.next_line = row.line + 1 + row.cells.as_slice().matches('\n').count() as u64;
     }
 
     /// Returns whether `row` consists of new names, at which a column changes between text and numbers or dates, or
-    /// of a new name and consecutive years after an empty line.
-    pub fn is_interrupted_by(&self, row: &Row, next_row: &Row) -> bool {
+    /// after an empty line, of a new name and consecutive years or of words that resemble `header`.
+    pub fn is_interrupted_by(&self, header: &[String], row: &Row, next_row: &Row) -> bool {
         let cells = || row.cells.iter().map(str::trim);
         let name_count = cells().take_while(|cell| is_name(cell)).count();
         let follows_empty_line = row.line > self.next_line;
@@ -49,8 +61,27 @@ impl TableShape {
             _ => false,
         };
         (has_year_columns && !self.columns.is_empty()
+            || follows_empty_line && self.may_start_table_of_texts(header, row, next_row)
             || self.columns.iter().enumerate().take(name_count).any(changes_kind))
             && !cells().zip(&self.last_cells).take(name_count).any(|(cell, above)| is_same_code(cell, above.trim()))
+    }
+
+    /// Returns whether nothing shows that `row`, which has only names, and `next_row` continue the table.
+    fn may_start_table_of_texts(&self, header: &[String], row: &Row, next_row: &Row) -> bool {
+        let repeats_text =
+            |row: &Row| self.columns.iter().zip(&row.cells).any(|(column, cell)| column.texts.contains(cell.trim()));
+        let get_style = |cell: &str| (cell.trim().starts_with(char::is_uppercase), cell.contains(char::is_numeric));
+        let has_style_of_data = header
+            .iter()
+            .zip(&self.last_cells)
+            .zip(&row.cells)
+            .any(|((name, above), cell)| get_style(cell) == get_style(above) && get_style(cell) != get_style(name));
+        let has_doubled_line_ends = self.is_spaced && next_row.line > row.line + 1;
+        !self.columns.is_empty()
+            && !has_doubled_line_ends
+            && !has_style_of_data
+            && !repeats_text(row)
+            && !repeats_text(next_row)
     }
 }
 
