@@ -45,6 +45,7 @@ That would also bridge the gap of an import or a succession. It is not built.
 | How does the upload of a merge end? | Always chasing the newest state, which never ends if merges are faster | Hard links to the stripes of one state |
 | Packs or stripes after an outage? | The newest packs first. Without their predecessors nothing can use them, and they halve the rate of what can | The smaller of the two, then the packs in order |
 | The first upload of 30 GB of photos, 11 days | The state last | An earlier state with only the records |
+| A spare that has not copied all attachments | Waiting for the copy, which kept erased values and a gap in the bucket for hours | The state lists the manifest's stripes. Those that neither the bucket nor the disk has go last, and are pulled ahead of the copy |
 | A zombie | Conditional writes, which not every S3 server has | Names for each epoch, and a claim before the successor lists the stripes |
 | Missing S3 keys | Refusing to start, which would stop an unattended rebuild | A warning. No request is sent without keys and an endpoint |
 | The HTTP client | That of `object_store`, with a second `reqwest` and one timeout for every size | 60 lines on the existing one |

@@ -38,6 +38,12 @@ impl Archive {
         has_local_stripes && self.manifest().is_some_and(|manifest| !manifest.has_unpublished_losses())
     }
 
+    /// Returns the stripes of the committed manifest if that has the root `root`, also those that are only on devices.
+    pub fn list_committed_stripes(&self, root: Hash) -> Option<StripeList> {
+        let manifest = self.manifest().filter(|_| matches!(self.phase, Phase::Serving(_)))?;
+        (manifest.root == Some(root) && !manifest.has_unpublished_losses()).then(|| manifest.list_stripes())
+    }
+
     /// Returns the stripes of the committed manifest, if [`Self::has_all_stripes`].
     pub fn list_local_stripes(&self) -> Option<StripeList> {
         self.manifest().filter(|_| self.has_all_stripes()).map(Manifest::list_stripes)

@@ -11,7 +11,7 @@ use pallas_wire::register::branch::LostStripes;
 use pallas_wire::register::{RegisterValue, Version};
 
 use super::Server;
-use crate::local_copy::LocalValue;
+use crate::local_copy::{LocalValue, StripeList};
 use crate::local_state::LocalState;
 use crate::succession::election::Election;
 
@@ -74,6 +74,11 @@ impl Server {
     /// Returns the newest value of the branch that this server follows.
     pub fn get_followed_value(&self) -> Option<Arc<RegisterValue>> {
         self.leadership.as_ref().map(|leadership| leadership.value()).or(self.discovery.value.as_ref()).cloned()
+    }
+
+    /// Returns the stripes of `value`, on this disk or not, while this server serves with its manifest.
+    pub fn list_value_stripes(&self, value: &RegisterValue) -> Option<StripeList> {
+        self.context.archive.list_committed_stripes(value.archive.manifest.as_ref()?.hash())
     }
 
     /// Returns the genesis hash of the history that this server follows, and its newest certified epoch.

@@ -64,6 +64,8 @@ pub enum OffsiteError {
     LostState(BucketUrl),
     #[error("object {name} of {url} is missing or damaged; delete it, and the next update replaces it")]
     DamagedObject { url: BucketUrl, name: String },
+    #[error("the bucket lacks {stripe_count} stripes that this server is still copying from the devices")]
+    RemoteStripes { stripe_count: usize },
     #[error(transparent)]
     Decode(#[from] DecodeError),
     #[error(transparent)]

@@ -25,21 +25,32 @@ const JOINING_RATIO: u64 = 3;
 const STRIPES_PER_INTERVAL: usize = 10_000;
 /// The stripes of the bucket are listed again about daily, which finds those that were deleted or truncated there.
 const STATE_INTERVALS_PER_LISTING: u32 = 144;
+/// The server is asked for this many stripes at a time that it has not copied yet. They go before the rest of its copy.
+const MAX_REQUESTED_STRIPE_COUNT: usize = 16;
 
 /// What the uploader needs from the server.
 pub(super) trait StateSource: Send {
-    /// Returns the newest state, if it is of the epoch of `saved`. The server has all stripes of one that `is_complete`.
-    fn find_state(&self, saved: &SavedLog, is_complete: bool) -> Option<State>;
+    /// Returns the newest state, if it is of the epoch of `saved`. With `lists_stripes`, it names all its stripes,
+    /// also those that the server has yet to copy.
+    fn find_state(&self, saved: &SavedLog, lists_stripes: bool) -> Option<State>;
     fn list_attachment_stripes(&self, state: &State) -> BTreeSet<Hash>;
-    /// Has the server pull a stripe whose local file is damaged.
+    /// Has the server pull a stripe whose local file is missing or damaged.
     fn request_repair(&self, hash: Hash);
 }
 
 impl StateSource for BackupSource {
-    fn find_state(&self, saved: &SavedLog, is_complete: bool) -> Option<State> {
-        let file = self.copy.list_value_files().into_iter().rfind(|file| file.summary.is_complete || !is_complete)?;
-        let is_current = (file.summary.genesis, file.summary.version.epoch) == (saved.genesis, saved.epoch);
-        State::new(is_current.then_some(file)?, &self.copy.keyring, Some(saved.erasure_digest))
+    fn find_state(&self, saved: &SavedLog, lists_stripes: bool) -> Option<State> {
+        let mut file = self.copy.list_value_files().pop()?;
+        if (file.summary.genesis, file.summary.version.epoch) != (saved.genesis, saved.epoch) {
+            return None;
+        }
+        // The bucket may have the stripes that this disk lacks, so it does not wait for the server's copy.
+        if lists_stripes && !file.summary.is_complete {
+            let value = file.decrypt(&self.copy.keyring)?.value;
+            file.summary.stripes = self.call_server(move |server| server.list_value_stripes(&value))??;
+            file.summary.is_complete = true;
+        }
+        State::new(file, &self.copy.keyring, Some(saved.erasure_digest))
     }
 
     fn list_attachment_stripes(&self, state: &State) -> BTreeSet<Hash> {
@@ -55,7 +66,7 @@ impl StateSource for BackupSource {
 /// The state that is being uploaded. Hard links keep its stripes through merges, so the upload always ends.
 struct Target {
     state: State,
-    /// With their sizes. The next is last, and those of attachments are first.
+    /// With their sizes, or 0 if the server has no file. The next is last, and those of attachments are first.
     missing_stripes: Vec<(Hash, u64)>,
     attachment_stripes: BTreeSet<Hash>,
     /// The stripes that the bucket had before `state` was selected.
@@ -114,7 +125,9 @@ impl StateUploader {
         let Some(saved) = saved else { return Ok(false) };
         let result = self.advance(uplink, &saved);
         match result {
-            Err(OffsiteError::Copy(CopyError::DamagedStripe { .. })) => self.target = None,
+            Err(OffsiteError::Copy(CopyError::DamagedStripe { .. }) | OffsiteError::RemoteStripes { .. }) => {
+                self.target = None
+            }
             Ok(_)
             | Err(
                 OffsiteError::Unreachable { .. } | OffsiteError::Refused { .. } | OffsiteError::BudgetExhausted { .. },
@@ -206,7 +219,7 @@ impl StateUploader {
         let Some(state) = self.source.find_state(saved, true) else { return };
         let source = StripeFiles::open_seed(&uplink.data_directory);
         let mut missing_stripes = writer.list_missing_stripes(&state, &source);
-        let is_cheaper = missing_stripes.iter().map(|(_, size)| size).sum::<u64>() < backlog_bytes / JOINING_RATIO;
+        let is_cheaper = sum_sizes(&missing_stripes) < backlog_bytes / JOINING_RATIO;
         let skips_log = may_skip && (has_gap || is_cheaper) && cursor.is_none_or(|cursor| cursor.offset < state.sealed);
         let is_urgent = skips_log || has_new_erasures || is_incomplete;
         if !is_urgent && !is_due {
@@ -224,7 +237,7 @@ impl StateUploader {
             true => BTreeSet::new(),
             false => self.source.list_attachment_stripes(&state),
         };
-        missing_stripes.sort_by_key(|(hash, _)| !attachment_stripes.contains(hash));
+        missing_stripes.sort_by_key(|(hash, size)| (!attachment_stripes.contains(hash), *size > 0));
         self.target = None;
         let pin_directory = uplink.get_pin_directory();
         // Without its link, a stripe is read from the data directory while that has it.
@@ -271,7 +284,7 @@ impl StateUploader {
         let cursor = uplink.progress.lock().cursor;
         let is_connected = cursor.is_some_and(|cursor| cursor.is_connected);
         if !is_connected && !target.has_published_records && target.attachment_stripes.contains(&next_hash) {
-            if target.missing_stripes.iter().map(|(_, size)| size).sum::<u64>() >= MIN_DEFERRED_BYTES {
+            if sum_sizes(&target.missing_stripes) >= MIN_DEFERRED_BYTES {
                 let state = State { is_whole: false, ..target.state.clone() };
                 writer.write_state(&state, state.sign(&uplink.credential).1)?;
                 record_state(uplink, &state);
@@ -308,6 +321,12 @@ impl StateUploader {
             target.missing_stripes.pop();
             return Ok(true);
         }
+        let stripes = self.target.iter().flat_map(|target| target.missing_stripes.iter().rev());
+        let remote_hashes = Vec::from_iter(stripes.filter(|(_, size)| *size == 0).map(|&(hash, _)| hash));
+        if remote_hashes.first() == Some(&hash) {
+            remote_hashes.iter().take(MAX_REQUESTED_STRIPE_COUNT).for_each(|&hash| self.source.request_repair(hash));
+            return Err(OffsiteError::RemoteStripes { stripe_count: remote_hashes.len() });
+        }
         // The server has deleted it after a merge, or must pull it again.
         self.source.request_repair(hash);
         Err(CopyError::DamagedStripe { directory: uplink.data_directory.clone(), hash }.into())
@@ -330,6 +349,11 @@ impl StateUploader {
 fn is_log_idle(uplink: &Uplink) -> bool {
     let cursor = uplink.progress.lock().cursor.filter(|cursor| cursor.is_connected);
     cursor.is_some_and(|cursor| uplink.spool.lock().measure_backlog(cursor.epoch.branch(), cursor.offset).0 == 0)
+}
+
+/// Returns the maximum if the server has no file of a stripe, because its copy may take hours.
+fn sum_sizes(stripes: &[(Hash, u64)]) -> u64 {
+    stripes.iter().try_fold(0, |sum, &(_, size)| (size > 0).then_some(sum + size)).unwrap_or(u64::MAX)
 }
 
 fn list_content(uplink: &Uplink) -> BTreeSet<Hash> {

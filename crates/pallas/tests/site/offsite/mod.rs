@@ -6,7 +6,6 @@ mod services;
 
 use std::fs;
 use std::path::PathBuf;
-use std::time::{Duration, Instant};
 
 use serde_json::json;
 
@@ -153,11 +152,8 @@ fn a_bucket_of_another_site_or_kind_is_refused_and_reported() {
     assert_eq!(list_files(site.get_path("cloud")), files);
 }
 
-/// Known issue: the uploader needs a value whose stripes are all on the server's disk.
 #[test]
-#[should_panic(expected = "the bucket lacks the write")]
 fn a_spare_closes_a_gap_in_the_bucket_before_it_has_every_attachment() {
-    const UPLOAD_TIMEOUT: Duration = Duration::from_secs(20);
     let (mut site, mut primary, mut devices) = Site::start_with_server_arguments(7, "--seal-interval 1s");
     let url = create_bucket(&site);
     devices[0].save_attachment("patients/1/attachments/photo", generate_photo(70_000, 1));
@@ -173,10 +169,10 @@ fn a_spare_closes_a_gap_in_the_bucket_before_it_has_every_attachment() {
     spare.start();
     let position = devices[0].save_write("PUT", "patients/2", &json!({}))["position"].as_u64();
 
-    let deadline = Instant::now() + UPLOAD_TIMEOUT;
     wait_until("the write is uploaded", || {
         let status = spare.get_status()["backup"]["offsite"].take();
-        assert!(Instant::now() < deadline, "the bucket lacks the write at {position:?}: {status}");
         status["position"].as_u64() >= position
     });
+    site.run_command(&format!("backup --verify --output {url}"));
+    assert!(site.run_command(&format_offline_export(&url)).contains(r#""id":"2""#));
 }
