@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::mpsc;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use pallas_codec::entry::{LogEntry, RecordKey, WritePosition};
 use pallas_server::store::{HistoryScan, RecordStore};
 use pallas_wire::collection::{ERASURE_COLLECTION, is_reserved_collection};
@@ -12,7 +12,7 @@ use pallas_wire::query::{ChangeFilter, MAX_PAGE_ITEMS, Page, Query, QueryResult,
 use pallas_wire::register::RegisterValue;
 use parking_lot::Mutex;
 
-use crate::database::{ConnectionPool, Cursor, Transaction};
+use crate::database::{ConnectionPool, Cursor, Database, Transaction};
 use crate::site_log::{SiteLog, describe_lineage};
 
 /// A transaction of this size takes a fraction of a second, for which other sites may wait.
@@ -36,13 +36,60 @@ impl<'a> SiteTables<'a> {
         self.cursor.lock().clone()
     }
 
-    fn commit(&self, transaction: Transaction, edit_cursor: impl FnOnce(&mut Cursor)) -> Result<()> {
-        let mut cursor = self.cursor.lock();
-        let mut next = Cursor { revision: cursor.revision + 1, ..cursor.clone() };
-        edit_cursor(&mut next);
-        self.pool.run(|database| database.commit(self.site, &transaction, &next))?;
-        *cursor = next;
+    fn commit(&self, transaction: Transaction, edit_cursor: impl Fn(&mut Cursor)) -> Result<()> {
+        self.pool.run(|database| self.commit_after(database, &transaction, edit_cursor, || Ok(())))
+    }
+
+    /// Writes the rows at once, but commits only after `wait_for_turn`.
+    fn commit_after(
+        &self,
+        database: &mut dyn Database,
+        transaction: &Transaction,
+        edit_cursor: impl Fn(&mut Cursor),
+        wait_for_turn: impl Fn() -> Result<()>,
+    ) -> Result<()> {
+        let mut update = None;
+        database.commit(self.site, transaction, &mut || {
+            wait_for_turn()?;
+            let cursor = self.cursor.lock();
+            let mut next = Cursor { revision: cursor.revision + 1, ..cursor.clone() };
+            edit_cursor(&mut next);
+            Ok(update.insert((cursor, next)).1.clone())
+        })?;
+        update.into_iter().for_each(|(mut cursor, next)| *cursor = next);
         Ok(())
+    }
+
+    /// Commits `insertions` in their order, but writes their rows on all connections at once, because a database parses
+    /// the values of one connection on one core.
+    fn commit_insertions(
+        &self,
+        insertions: impl Iterator<Item = Result<(Transaction, impl Fn(&mut Cursor))>> + Send,
+    ) -> Result<()> {
+        let (queue, first_error) = (Mutex::new((insertions, None::<mpsc::Receiver<()>>)), Mutex::new(None));
+        let commit_next = || {
+            let mut queue = queue.lock();
+            let (committed, next_turn) = mpsc::channel();
+            let turn = queue.1.replace(next_turn);
+            let wait_for_turn =
+                || turn.as_ref().map_or(Ok(()), |turn| turn.recv().context("an earlier insertion failed"));
+            // Connections are taken in order, so no transaction waits for one that has none.
+            let result = queue.0.next()?.and_then(|(transaction, edit_cursor)| {
+                self.pool.run(|database| {
+                    drop(queue);
+                    self.commit_after(database, &transaction, edit_cursor, wait_for_turn)
+                })
+            });
+            result.map_err(|error| _ = first_error.lock().get_or_insert(error)).ok()?;
+            committed.send(()).ok()
+        };
+        std::thread::scope(|scope| {
+            // One more thread reads the next insertion.
+            for _ in 0..=self.pool.count_connections() {
+                scope.spawn(|| while commit_next().is_some() {});
+            }
+        });
+        first_error.into_inner().map_or(Ok(()), Err)
     }
 
     /// Stores the site's age, and `error`.
@@ -58,7 +105,7 @@ impl<'a> SiteTables<'a> {
         if next == self.get_cursor() {
             return Ok(());
         }
-        self.commit(Transaction::default(), |cursor| *cursor = Cursor { revision: cursor.revision, ..next })
+        self.commit(Transaction::default(), |cursor| *cursor = Cursor { revision: cursor.revision, ..next.clone() })
     }
 
     /// Brings the tables up to the end of `log`.
@@ -111,7 +158,7 @@ impl<'a> SiteTables<'a> {
             let end = WritePosition(stored.min(kept).max(stored.saturating_sub(10 * MAX_TRANSACTION_ROW_COUNT as u64)));
             let is_last = end.0 <= kept;
             self.commit(
-                Transaction { clears_records: true, truncates_changes: true, ..Transaction::default() },
+                Transaction { clears_records: true, truncation: Some(end), ..Transaction::default() },
                 |cursor| {
                     (cursor.position, cursor.history_position, cursor.report_time) = (WritePosition(0), end, None);
                     if is_last {
@@ -183,30 +230,32 @@ impl<'a> SiteTables<'a> {
             (cursor.position, cursor.report_time) = (WritePosition(0), None);
         })?;
         for collection in list_collections(store)? {
-            let mut after = None;
-            loop {
-                let page = list_records(store, &collection, String::new(), after, MAX_PAGE_ITEMS, None)?;
-                let records = page.items.into_iter().map(|record| (collection.clone(), record)).collect();
-                self.commit(Transaction { records, ..Transaction::default() }, |_| ())?;
-                let Some(next) = page.next else { break };
-                after = Some(next);
-            }
+            let mut next_page = Some(None);
+            self.commit_insertions(std::iter::from_fn(|| {
+                let page = list_records(store, &collection, String::new(), next_page.take()?, MAX_PAGE_ITEMS, None);
+                Some(page.map(|Page { items, next, .. }| {
+                    next_page = next.map(Some);
+                    let records = items.into_iter().map(|record| (collection.clone(), record)).collect();
+                    (Transaction { records, ..Transaction::default() }, |_: &mut Cursor| ())
+                }))
+            }))?;
         }
         self.commit(Transaction::default(), |cursor| cursor.position = store.get_position())
     }
 
     /// Appends the changes up to `end`, and leaves the records as they are.
     fn load_history(&self, store: &RecordStore, end: WritePosition) -> Result<()> {
-        visit_changes(store, self.get_cursor().history_position, end, |changes, last_position| {
-            self.commit(Transaction { changes, ..Transaction::default() }, |cursor| {
-                cursor.history_position = last_position
-            })
+        read_changes(store, self.get_cursor().history_position, end, |groups| {
+            self.commit_insertions(groups.map(|(changes, last_position)| {
+                let edit_cursor = move |cursor: &mut Cursor| cursor.history_position = last_position;
+                Ok((Transaction { changes, ..Transaction::default() }, edit_cursor))
+            }))
         })
     }
 
     /// Moves both tables to the end of the log, through states that the site has had.
     fn copy_changes(&self, store: &RecordStore) -> Result<()> {
-        visit_changes(store, self.get_cursor().position, store.get_position(), |changes, last_position| {
+        let copy_group = |(changes, last_position): ChangeGroup| {
             let effective = changes.iter().filter(|entry| entry.outcome.is_effective());
             let replaced_keys = BTreeSet::from_iter(effective.map(|entry| entry.key.clone()));
             let mut records = Vec::new();
@@ -216,17 +265,22 @@ impl<'a> SiteTables<'a> {
             self.commit(Transaction { replaced_keys, records, changes, ..Transaction::default() }, |cursor| {
                 (cursor.position, cursor.history_position) = (last_position, last_position);
             })
+        };
+        read_changes(store, self.get_cursor().position, store.get_position(), |mut groups| {
+            groups.try_for_each(copy_group)
         })
     }
 }
 
-/// Passes the apps' entries after `start` and up to `end` to `visit`, in groups of whole writes, each with the position up
-/// to which it reaches. Another thread reads the next group meanwhile.
-fn visit_changes(
+/// Whole writes, and the position up to which they reach.
+type ChangeGroup = (Vec<LogEntry>, WritePosition);
+
+/// Passes the apps' entries after `start` and up to `end` to `consume_groups`. Another thread reads the next group meanwhile.
+fn read_changes(
     store: &RecordStore,
     start: WritePosition,
     end: WritePosition,
-    mut visit: impl FnMut(Vec<LogEntry>, WritePosition) -> Result<()>,
+    consume_groups: impl FnOnce(mpsc::IntoIter<ChangeGroup>) -> Result<()>,
 ) -> Result<()> {
     if start >= end {
         return Ok(());
@@ -253,7 +307,7 @@ fn visit_changes(
     };
     std::thread::scope(|scope| {
         let reader = scope.spawn(read_groups);
-        let result = groups.into_iter().try_for_each(|(changes, last_position)| visit(changes, last_position));
+        let result = consume_groups(groups.into_iter());
         result.and(reader.join().expect("a panic ends the process"))
     })
 }

@@ -130,8 +130,8 @@ impl Cursor {
 #[derive(Default)]
 pub struct Transaction {
     pub clears_records: bool,
-    /// Whether to delete the changes after the new cursor's `history_position`.
-    pub truncates_changes: bool,
+    /// The position after which all changes are deleted.
+    pub truncation: Option<WritePosition>,
     /// The changes that become deletions without a value.
     pub erased_positions: Vec<WritePosition>,
     /// The records to delete, some of which `records` has again.
@@ -141,12 +141,14 @@ pub struct Transaction {
     pub changes: Vec<LogEntry>,
 }
 
+pub type CursorSource<'a> = &'a mut dyn FnMut() -> Result<Cursor>;
+
 pub trait Database: Send {
     /// Adds the site if it is new.
     fn read_cursor(&mut self, site: &str) -> Result<Cursor>;
 
-    /// Applies `transaction` and stores `cursor`, or does neither.
-    fn commit(&mut self, site: &str, transaction: &Transaction, cursor: &Cursor) -> Result<()>;
+    /// Applies `transaction` and stores the result of `create_cursor`, or does neither. That call follows the edits, and may wait.
+    fn commit(&mut self, site: &str, transaction: &Transaction, create_cursor: CursorSource<'_>) -> Result<()>;
 
     /// Removes the old versions of rows from the files. Returns false if a reader still needs them.
     fn purge_deleted_rows(&mut self) -> Result<bool>;
@@ -176,6 +178,10 @@ impl ConnectionPool {
                 PostgresDatabase::connect(config, creates_tables).context("cannot open the PostgreSQL database")?,
             ),
         })
+    }
+
+    pub fn count_connections(&self) -> usize {
+        self.connections.len()
     }
 
     /// A connection on which `work` fails is replaced.
@@ -233,8 +239,8 @@ mod tests {
             let records =
                 vec![("stock".into(), Record { id: id.into(), value: "{}".into(), version: WritePosition(1) })];
             let cursor = Cursor { revision: 1, lineage: id.into(), report_time: Some(7), ..Cursor::default() };
-            pool.run(|database| database.commit("north", &Transaction { records, ..Transaction::default() }, &cursor))
-                .map(|()| cursor)
+            let transaction = Transaction { records, ..Transaction::default() };
+            pool.run(|database| database.commit("north", &transaction, &mut || Ok(cursor.clone()))).map(|()| cursor)
         };
         pool.run(|database| database.read_cursor("north")).unwrap();
 

@@ -15,7 +15,7 @@ use tokio_postgres_rustls::MakeRustlsConnect;
 
 use super::jsonb::encode_jsonb;
 use super::{
-    CLEAR_RECORDS, Cursor, Database, INSERT_CURSOR, SCHEMA, SELECT_CURSOR, TRUNCATE_CHANGES, Transaction,
+    CLEAR_RECORDS, Cursor, CursorSource, Database, INSERT_CURSOR, SCHEMA, SELECT_CURSOR, TRUNCATE_CHANGES, Transaction,
     UPDATE_CURSOR, format_effect, format_value, require_updated_cursor,
 };
 
@@ -85,20 +85,21 @@ impl Database for PostgresDatabase {
         Ok(Cursor::from_columns(row.try_get(0)?, row.try_get(1)?, row.try_get(2)?, numbers[..].try_into()?))
     }
 
-    fn commit(&mut self, site: &str, edits: &Transaction, cursor: &Cursor) -> Result<()> {
+    fn commit(&mut self, site: &str, edits: &Transaction, create_cursor: CursorSource<'_>) -> Result<()> {
         let mut transaction = self.0.transaction()?;
+        if edits.clears_records {
+            transaction.execute(CLEAR_RECORDS, &[&site])?;
+        }
+        if let Some(position) = edits.truncation {
+            transaction.execute(TRUNCATE_CHANGES, &[&site, &position.0.cast_signed()])?;
+        }
+        write_rows(&mut transaction, site, edits)?;
+        let cursor = create_cursor()?;
         let (numbers, report_time) = (cursor.list_numbers(), cursor.report_time.map(u64::cast_signed));
         let error = cursor.error.as_deref().map(escape_text);
         let mut columns: Vec<&(dyn ToSql + Sync)> = vec![&cursor.lineage, &error, &report_time];
         columns.extend(numbers.iter().map(|number| number as &(dyn ToSql + Sync)).chain([&site as _]));
         require_updated_cursor(transaction.execute(UPDATE_CURSOR, &columns)?)?;
-        if edits.clears_records {
-            transaction.execute(CLEAR_RECORDS, &[&site])?;
-        }
-        if edits.truncates_changes {
-            transaction.execute(TRUNCATE_CHANGES, &[&site, &cursor.history_position.0.cast_signed()])?;
-        }
-        write_rows(&mut transaction, site, edits)?;
         Ok(transaction.commit()?)
     }
 

@@ -10,8 +10,8 @@ use rusqlite::types::Value;
 use rusqlite::{Connection, OptionalExtension, TransactionBehavior, params, params_from_iter};
 
 use super::{
-    CLEAR_RECORDS, Cursor, CursorNumbers, Database, INSERT_CURSOR, SCHEMA, SELECT_CURSOR, TRUNCATE_CHANGES,
-    Transaction, UPDATE_CURSOR, format_effect, format_value, require_updated_cursor,
+    CLEAR_RECORDS, Cursor, CursorNumbers, CursorSource, Database, INSERT_CURSOR, SCHEMA, SELECT_CURSOR,
+    TRUNCATE_CHANGES, Transaction, UPDATE_CURSOR, format_effect, format_value, require_updated_cursor,
 };
 
 /// A power loss may undo the last transactions, together with their cursors. Deleted values are overwritten.
@@ -50,8 +50,16 @@ impl Database for SqliteDatabase {
         cursor.optional()?.map_or_else(|| Ok(self.0.execute(INSERT_CURSOR, [site]).map(|_| Cursor::default())?), Ok)
     }
 
-    fn commit(&mut self, site: &str, edits: &Transaction, cursor: &Cursor) -> Result<()> {
+    fn commit(&mut self, site: &str, edits: &Transaction, create_cursor: CursorSource<'_>) -> Result<()> {
         let transaction = self.0.transaction_with_behavior(TransactionBehavior::Immediate)?;
+        if edits.clears_records {
+            transaction.execute(CLEAR_RECORDS, [site])?;
+        }
+        if let Some(position) = edits.truncation {
+            transaction.execute(TRUNCATE_CHANGES, params![site, position.0.cast_signed()])?;
+        }
+        write_rows(&transaction, site, edits)?;
+        let cursor = create_cursor()?;
         let optional: [Value; 3] = [
             cursor.lineage.clone().into(),
             cursor.error.clone().into(),
@@ -60,13 +68,6 @@ impl Database for SqliteDatabase {
         let columns =
             optional.into_iter().chain(cursor.list_numbers().map(Value::from)).chain([site.to_owned().into()]);
         require_updated_cursor(transaction.prepare_cached(UPDATE_CURSOR)?.execute(params_from_iter(columns))? as u64)?;
-        if edits.clears_records {
-            transaction.execute(CLEAR_RECORDS, [site])?;
-        }
-        if edits.truncates_changes {
-            transaction.execute(TRUNCATE_CHANGES, params![site, cursor.history_position.0.cast_signed()])?;
-        }
-        write_rows(&transaction, site, edits)?;
         Ok(transaction.commit()?)
     }
 
