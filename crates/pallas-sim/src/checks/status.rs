@@ -42,7 +42,7 @@ impl StallMonitor {
             } => {
                 for write in request.list_writes() {
                     self.offers.insert((connection, write.id), (epoch, now));
-                    self.large_writes.extend(write.needs_credit_request().then_some((connection, write.id)));
+                    self.large_writes.extend(write.is_bulk().then_some((connection, write.id)));
                 }
             }
             Event::Message {
@@ -84,7 +84,7 @@ impl StallMonitor {
         }
     }
 
-    /// A large write that the status reports as waiting for space is no stall, nor are the later writes of its device.
+    /// A bulk write (rule B3) that the status reports as waiting for space is no stall, nor are the later writes of its device.
     pub fn observe_waiting_writes(&mut self, now: Instant, history: &History, server: &Server) {
         self.large_writes.retain(|&(_, write_id)| !history.is_logged(server.archive().epoch().branch(), write_id));
         let is_reported = server.archive().get_space_status().is_some_and(|space| space.waiting_device_count > 0);
