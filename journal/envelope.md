@@ -46,21 +46,30 @@ deletions were saved in 0.21 to 0.32 s, and three of 5,000 puts in 0.16 to 0.37 
 | Seen attachments | The exact versions | The highest version is shorter, but hides an older photo that the app has never read |
 | Who owns a producer? | The member key or the outbox id that first uses it in an epoch | The key alone blocks the backlog of a store that has just adopted another |
 
-## Not done: a wide store id in the log
+## Store ids: 8 bytes in the envelope, 3 in the log
 
 The evaluator knows an entry's store only by the 3-byte tag in its producer id. Two of 600 stores share one on 1% of the sites,
 and two of 3,000 on 24%. Rule W7 detects that at the second store's first write, and both take new tags. It logs nothing, and
 hides no overwrite; each of the two may get a false conflict over its own unread edits from before.
+
+We first believed that overlapping outbox indexes find every collision. They miss a store whose tag begins at a high index, as after an upgrade, and its
+overwrite was `applied`. Taking a gap between the indexes as a sign also marked tags in 25 of 400 simulator seeds, and would misjudge offers that pass each other.
+The rule now counts the writes that begin a tag, which is exact.
+
+A wide id in the log was rejected. Rule W7 must stay for copies of a disk image, which share any id, so it would only save that one false conflict:
 
 - The 12 bytes of a producer id have no room. It needs a 2-byte prefix to differ from older ids, and 7 bytes so that no two
   openings of a store collide, which would lose writes as duplicates. A server of 0.4 also has to find its tag there.
 - A system record for each store would leave the gap in the changes of every site.
 - A store id in each block's table of authors would work. It changes the block codec, the log entry and the stored snapshots.
 
-Only that last option would also make the ownership of a producer outlast an epoch. Until then a device with a valid
+Only that last option would also make the ownership of a producer outlast an epoch. Without it a device with a valid
 credential, which the fault model trusts, can take another's producer after a succession. The owner's connection is then
 refused, and its writes stay in its outbox. A hash of the key in the id cannot replace it: 4 bytes are free, and a phone can
 search 2^32 values.
+
+The marks of an import and of salvage also stay in the producer id, because servers of 0.4 and all stored segments have them there. Enrolments, lists of
+producers and the context of a write are typed, and the backlog marks are deleted.
 
 ## Later uses
 

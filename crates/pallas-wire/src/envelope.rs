@@ -53,6 +53,8 @@ pub struct WriteContext {
     pub seen_attachments: BTreeSet<WritePosition>,
     /// Whether a `read_version` of 1 stands for a version that the device has lost.
     pub has_unknown_read_versions: bool,
+    /// Whether `known_marker` may have been announced after the write. Release 0.2 did not record their order.
+    pub is_marker_inferred: bool,
 }
 
 impl WriteContext {

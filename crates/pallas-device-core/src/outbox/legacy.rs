@@ -1,6 +1,6 @@
 //! Gives an envelope to each write that a release before 0.5 has left in the outbox.
 //!
-//! Those releases kept a write's context in three rows beside the outbox. The first start completes these rows, and they
+//! Those releases kept a write's context in rows beside the outbox. The first start completes these rows, and they
 //! never change again, so a write always gets the same envelope. The writes are not rewritten, for which a full store has no
 //! space. The rows are deleted once the last such write has left.
 
@@ -20,6 +20,7 @@ use crate::storage::{Storage, StorageError, Table};
 
 const BRANCHES_KEY: &[u8] = b"origins";
 const MARKERS_KEY: &[u8] = b"known erasures";
+const INFERRED_MARKER_KEY: &[u8] = b"inferred marker";
 const VERSIONS_KEY: &[u8] = b"legacy versions";
 
 const MARKERS_FORMAT: Format = Format::new("the known erasures of the device store", 2);
@@ -35,6 +36,8 @@ pub(super) struct LegacyWrites {
     /// The branch of the writes, by the outbox index after the last of them.
     branches: BTreeMap<u64, BranchId>,
     markers: Markers,
+    /// For the writes that precede `markers`: the newest marker that the device had applied at its upgrade.
+    inferred_marker: Option<BranchPosition>,
 }
 
 /// The newest announced marker, by the first outbox index that followed its announcement.
@@ -84,7 +87,7 @@ impl Outbox {
         if self.legacy.end_index == 0 {
             return Ok(());
         }
-        self.complete_markers(storage, applied_position)?;
+        self.infer_marker(storage, applied_position)?;
         self.complete_branches(storage)?;
         self.complete_versions(storage, find_mark)
     }
@@ -93,7 +96,7 @@ impl Outbox {
         if self.legacy.end_index > 0 {
             return Ok(());
         }
-        for key in [BRANCHES_KEY, MARKERS_KEY, VERSIONS_KEY] {
+        for key in [BRANCHES_KEY, MARKERS_KEY, INFERRED_MARKER_KEY, VERSIONS_KEY] {
             if storage.list_keys(Table::ClientState, key, 1)?.first().is_some_and(|stored| stored[..] == *key) {
                 storage.delete(Table::ClientState, key)?;
             }
@@ -101,24 +104,18 @@ impl Outbox {
         Ok(())
     }
 
-    /// Releases before 0.3 recorded no marker for a write. Such a write knew of the markers that the cache had applied at
+    /// Releases before 0.3 recorded no marker for a write. Such a write knew at most of the markers that the cache had applied at
     /// the upgrade, which `applied_position` and the first recorded marker both bound.
-    fn complete_markers(
-        &mut self,
-        storage: &mut dyn Storage,
-        applied_position: WritePosition,
-    ) -> Result<(), StorageError> {
+    fn infer_marker(&mut self, storage: &mut dyn Storage, applied_position: WritePosition) -> Result<(), StorageError> {
         let (index, branch) = (self.indexes().start, self.get_branch());
         if self.legacy.markers.find_marker(index).is_some() || self.get_write_id(index).producer.has_store_tag() {
             return Ok(());
         }
-        let markers = &mut self.legacy.markers;
-        let position = markers.0.values().next().map_or(applied_position, |first| first.position.min(applied_position));
-        markers.0.insert(index, BranchPosition { branch, position });
-        match storage.put(Table::ClientState, MARKERS_KEY, &MARKERS_FORMAT.encode(markers)) {
-            Err(StorageError::Full) => Ok(()),
-            result => result,
-        }
+        let first_marker = self.legacy.markers.0.values().next();
+        let position = first_marker.map_or(applied_position, |first| first.position.min(applied_position));
+        let stored = load_row(storage, Table::ClientState, INFERRED_MARKER_KEY)?;
+        let marker = self.legacy.inferred_marker.insert(stored.unwrap_or(BranchPosition { branch, position }));
+        try_store_row(storage, Table::ClientState, INFERRED_MARKER_KEY, marker).map(drop)
     }
 
     /// The row has only the branches that the device has left.
@@ -165,7 +162,10 @@ impl Outbox {
             change.read_version = Some(version);
         }
         let branch = branches.range(index + 1..).next().map_or(self.get_branch(), |(_, &branch)| branch);
-        let context = WriteContext { branch, known_marker: markers.find_marker(index), ..WriteContext::default() };
+        let recorded_marker = markers.find_marker(index);
+        let known_marker = recorded_marker.or(self.legacy.inferred_marker);
+        let is_marker_inferred = known_marker != recorded_marker;
+        let context = WriteContext { branch, known_marker, is_marker_inferred, ..WriteContext::default() };
         // Below format level 4, no server has asked for the list before the producer's first write.
         let lists_producers = write.id.sequence == 1 || index == self.pending_indexes().start;
         let untagged_producers = lists_producers.then(|| self.producers.find_untagged(write.id.producer)).flatten();

@@ -148,13 +148,11 @@ fn store_put_of_release_0_2(fixture: &mut Fixture) -> WriteId {
     id
 }
 
-/// Known issue: release 0.2 did not store whether a write preceded a marker.
 #[test]
-#[should_panic(expected = "the write claims a marker that followed it")]
-fn a_pending_write_of_release_0_2_knows_of_no_marker_that_followed_it() {
+fn a_pending_write_of_release_0_2_says_that_its_marker_may_have_followed_it() {
     let mut fixture = Fixture::create_offline();
     fixture.server.save_change(create_change("1", Put, json!({"note": "secret"})));
-    let write_id = store_put_of_release_0_2(&mut fixture);
+    store_put_of_release_0_2(&mut fixture);
     erase_record(&mut fixture, "1");
     let marker_position = fixture.server.get_position();
     // Release 0.2 applies a marker while its writes are pending. The connection ends before their upload.
@@ -164,9 +162,12 @@ fn a_pending_write_of_release_0_2_knows_of_no_marker_that_followed_it() {
     fixture.restart();
     fixture.connect();
 
-    // By rule E4, the server keeps the value of a write that knows of the marker.
-    let known_position = ask_known_position(&mut fixture, write_id);
-    assert!(known_position < Some(marker_position), "the write claims a marker that followed it: {known_position:?}");
+    let find_context = |request| match request {
+        ClientRequest::Offer { envelopes, .. } => envelopes.into_iter().next().map(|envelope| envelope.context),
+        _ => None,
+    };
+    let context = fixture.take_requests().into_iter().find_map(find_context).unwrap();
+    assert_eq!((context.known_marker.unwrap().position, context.is_marker_inferred), (marker_position, true));
 }
 
 #[test]

@@ -141,6 +141,22 @@ impl ErasureGate {
         true
     }
 
+    /// Makes a conflict of a write that is dated before an erasure of its record, if its device cannot tell which came
+    /// first. It then neither restores the record nor loses its value to a slow clock.
+    pub fn reject_doubtful_write(&self, admitted: &mut AdmittedWrite) {
+        let AdmittedWrite { write, context, authorization, .. } = admitted;
+        let may_precede_erasure = |change: &Change| {
+            let version = change.if_version.max(change.read_version).unwrap_or_default();
+            let erasure = self.filter.find_erasure(change);
+            erasure.is_some_and(|erasure| write.time_ms < erasure.time_ms && version < erasure.position)
+        };
+        if context.as_ref().is_some_and(|context| context.is_marker_inferred)
+            && write.changes.iter().any(may_precede_erasure)
+        {
+            authorization.rejection.get_or_insert(Outcome::Conflict);
+        }
+    }
+
     /// Returns whether one of `receipts` is that of a write to the collection of markers.
     pub fn record_receipts(&mut self, receipts: &[Receipt]) -> bool {
         let unapplied_count = self.unapplied_writes.len();

@@ -1,12 +1,13 @@
 //! Finds the store tags under which two stores write, as copies of a disk image do (rule W7).
 //!
 //! The producers of one store have disjoint ranges of outbox indexes. Those of two copies overlap once both have written.
+//! Stores that have drawn the same tag need not overlap, but each has a write that begins the tag.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use pallas_codec::entry::{ProducerId, WriteId};
 use pallas_wire::ids::ConnectionId;
-use pallas_wire::write::{AdmittedWrite, Rules};
+use pallas_wire::write::{AdmittedWrite, Rules, Write};
 
 use super::offer_queue::OfferedWrite;
 use crate::effect::Source;
@@ -28,7 +29,21 @@ impl SharedTags {
         tags
     }
 
-    pub fn record_write(&mut self, WriteId { producer, sequence }: WriteId) {
+    pub fn record_offer(&mut self, write: &Write) {
+        let (producer, store_tag) = (write.id.producer, write.id.producer.get_store_tag());
+        let has_tag = |other: ProducerId| other.has_store_tag() && other.get_store_tag() == store_tag;
+        let begins_tag = has_tag(producer) && !write.predecessor().is_some_and(|previous| has_tag(previous.producer));
+        let first_of_tag = self.end_indexes.range(ProducerId([0; 12]).with_store_tag(store_tag)..).next();
+        if begins_tag
+            && !self.end_indexes.contains_key(&producer)
+            && first_of_tag.is_some_and(|(&other, _)| has_tag(other))
+        {
+            self.shared_tags.insert(store_tag);
+        }
+        self.record_write(write.id);
+    }
+
+    fn record_write(&mut self, WriteId { producer, sequence }: WriteId) {
         if !producer.has_store_tag() {
             return;
         }

@@ -217,7 +217,7 @@ mod tests {
             ("060101016101", Authorization { permission: permission(), is_tag_shared: true, ..level_4.clone() }, None),
             ("070107", Authorization { overwriting_indexes: [7].into(), ..level_4 }, None),
             ("08010902", level_5.clone(), Some(WriteContext::new(MARKER))),
-            ("09000400000001030101090200010400", level_5, Some(context)),
+            ("0900040000000103010109020001040000", level_5, Some(context)),
             ("0900010102000000", Authorization::create_rejection(Outcome::Conflict), None),
         ] {
             let admitted = create_write(authorization, context);

@@ -46,6 +46,7 @@ pub fn create_envelope_offer() -> ClientRequest {
         earlier_markers: vec![BranchPosition { branch: 0x0a0b, position: POSITION }],
         seen_attachments: [WritePosition(10)].into(),
         has_unknown_read_versions: true,
+        is_marker_inferred: true,
     };
     let envelope = Envelope {
         outbox_id: Some(OutboxId([11; 8])),

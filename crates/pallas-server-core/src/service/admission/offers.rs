@@ -134,6 +134,7 @@ impl Admission {
             if other_branch.is_some_and(|branch| self.producers.contains(get_closing_write_id(branch))) {
                 admitted.authorization.rejection.get_or_insert(Outcome::Conflict);
             }
+            self.erasures.reject_doubtful_write(&mut admitted);
             admitted.restrict_to_level(self.format_level);
             let mut offered = OfferedWrite::new(admitted, is_outbox_start && index == 0);
             (offered.is_granted, offered.is_tag_evaluated) = (is_granted, is_tag_evaluated);
@@ -146,7 +147,7 @@ impl Admission {
                 let record = SystemRecord::UntaggedProducers { device: peer.name.clone(), list };
                 offered.prerequisites.extend(self.queue_prerequisite(create_system_write(&record)));
             }
-            self.shared_tags.record_write(id);
+            self.shared_tags.record_offer(&offered.admitted.write);
             self.legacy_devices.record_producer(id.producer);
             self.shared_tags.mark_write(source, &mut offered);
             writes.push(offered);

@@ -108,6 +108,27 @@ fn the_envelope_decides_whether_a_write_to_an_erased_record_keeps_its_value() {
 }
 
 #[test]
+fn a_write_that_is_dated_before_an_inferred_marker_is_a_conflict_with_its_value() {
+    for format_level in [FormatLevel::V0_4, FormatLevel::V0_5] {
+        for (known_position, time_ms, expected) in
+            [(2, -1, Outcome::Conflict), (2, 1, Outcome::Applied), (0, -1, Outcome::Erased)]
+        {
+            let mut site = Site::new(format_level);
+            site.erase_record();
+            let write = Write { time_ms, ..create_put(ProducerId([1; 12]), 0) };
+            let mut envelope = create_envelope(OWN_BRANCH, known_position, write);
+            envelope.context.is_marker_inferred = true;
+
+            site.offer_envelope(1, envelope).unwrap();
+            site.log_batches(2);
+
+            let has_value = !site.log.last().unwrap().value.is_empty();
+            assert_eq!((site.get_last_outcome(), has_value), (expected, expected != Outcome::Erased));
+        }
+    }
+}
+
+#[test]
 fn a_device_of_0_4_is_asked_about_its_write_to_an_erased_record() {
     for (known_position, expected) in [(0, Outcome::Erased), (2, Outcome::Applied)] {
         let (mut site, write) = (Site::new(FormatLevel::V0_5), create_put(create_producer(1), 0));
@@ -174,6 +195,20 @@ fn only_the_member_or_the_outbox_of_a_producer_may_continue_it() {
         assert_eq!(site.offer_envelope(device, next), expected);
         site.log_batches(2);
         assert_eq!(site.log.len(), 1 + usize::from(is_admitted));
+    }
+}
+
+#[test]
+fn stores_with_one_tag_hide_no_overwrite_whatever_their_outbox_indexes() {
+    for first_indexes in [[0, 5000], [5000, 0]] {
+        let mut site = Site::new(FormatLevel::V0_5);
+        for (device, first_index) in (1..).zip(first_indexes) {
+            let producer = ProducerId([device; 12]).with_store_tag([7; 3]).with_first_index(first_index);
+            site.offer_envelope(device, create_envelope(OWN_BRANCH, 0, create_put(producer, 0))).unwrap();
+            site.log_batches(1);
+        }
+
+        assert_eq!(site.get_last_outcome(), Outcome::Overwrote, "{first_indexes:?}");
     }
 }
 
