@@ -417,6 +417,8 @@ paths:
     get:
       operationId: listFindings
       summary: Query the servers, and list the findings that the status page shows
+      parameters:
+        - {name: lang, in: query, schema: {type: string}, description: "A language tag such as fr. The default is English."}
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Findings"}}}}
         default: {$ref: "#/components/responses/Error"}
@@ -833,11 +835,22 @@ components:
       items: {$ref: "#/components/schemas/Finding"}
     Finding:
       type: object
-      required: [level, headline, details, device_names, progress_percent]
+      required: [level, code, parameters, headline, details, detail_messages, device_names, progress_percent]
       properties:
         level: {type: string, enum: [ok, warning, critical]}
+        code: {type: string, description: "Stable, such as saving or devices_needed. It may be empty if the server runs 0.4."}
+        parameters: {$ref: "#/components/schemas/Object"}
         headline: {type: string}
         details: {type: array, items: {type: string}}
+        detail_messages:
+          description: The code and the parameters of each of `details`.
+          type: array
+          items:
+            type: object
+            required: [code, parameters]
+            properties:
+              code: {type: string}
+              parameters: {$ref: "#/components/schemas/Object"}
         device_names: {type: array, items: {type: string}}
         progress_percent: {type: [integer, "null"]}
     Status:

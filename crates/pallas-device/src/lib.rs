@@ -37,7 +37,9 @@ pub use pallas_device_core::{
     WriteState, WriteSummary,
 };
 pub use pallas_net::{Credential, DeviceNetworkOptions};
-pub use pallas_status::finding::{Finding, Level};
+pub use pallas_status::finding::{Finding, Level, Message};
+pub use pallas_status::language::{Catalogues, Language};
+pub use pallas_status::page::{PageContext, render_staff_card};
 pub use pallas_wire::client_message::{ReadRefusal, RestoreProgress};
 pub use pallas_wire::index::{IndexCondition, IndexDefinition, TextMatching};
 pub use pallas_wire::query::{ChangeFilter, Conflict, Page, QueryError, Selection, SortOrder};

@@ -62,6 +62,7 @@ private suspend fun runTest(options: DeviceOptions) {
     check(device.getStatus().epoch > firstEpoch)
     verifyRebuiltSite(device)
     check(device.listFindings().first().headline in device.renderStatusPage())
+    check(device.listFindings(Language("es")).first().headline in device.renderStatusPage(Language("es")))
     check(log.nextRecord().target.startsWith("pallas"))
     device.shutdown()
 }

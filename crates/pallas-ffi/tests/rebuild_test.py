@@ -171,6 +171,11 @@ async def main(credential_path: str, data_directory: str, probe_addresses: str) 
     await verify_cursors(device)
     assert (await device.list_findings())[0].headline == "Work is being saved."
     assert "Work is being saved." in await device.render_status_page()
+    swahili = pallas.Language("sw-KE", {"sw": "saving = Kazi inahifadhiwa."})
+    finding = (await device.list_findings(swahili))[0]
+    assert (finding.code, finding.headline) == ("saving", "Kazi inahifadhiwa.")
+    assert "El trabajo se está guardando." in await device.render_status_page(pallas.Language("es"))
+    assert 'dir="rtl"' in pallas.Language("ar").render_staff_card()
     assert (await log.next_record()).target.startswith("pallas")
     await verify_only_returned_reads_count_as_seen(device)
     await save_write_from_scheduled_job(device)

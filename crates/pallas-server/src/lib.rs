@@ -10,3 +10,5 @@ mod http;
 pub mod runtime;
 mod seed_reads;
 mod timing;
+
+pub use http::{PageLanguage, get_staff_card};

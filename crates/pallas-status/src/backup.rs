@@ -3,7 +3,8 @@
 use pallas_wire::status::ServerState;
 use serde::{Deserialize, Serialize};
 
-use crate::finding::{Finding, Headline, format_bytes, format_duration};
+use crate::finding::{Detail, Finding, Headline, Label};
+use crate::language::Language;
 
 /// `backup_dir` is updated at least every 5 minutes.
 const MAX_SCHEDULED_AGE_SECONDS: u64 = 30 * 60;
@@ -57,41 +58,40 @@ pub struct OffsiteStatus {
 }
 
 impl OffsiteStatus {
-    pub(crate) fn format_progress(&self) -> String {
-        let age =
-            self.age_seconds.map_or("not yet complete".into(), |age| format!("as of {} ago", format_duration(age)));
-        if self.missing_bytes == 0 { age } else { format!("{age}, {} to upload", format_bytes(self.missing_bytes)) }
+    pub(crate) fn format_progress(&self, language: &Language) -> String {
+        let age = self.age_seconds.map_or(Label::NotYetComplete, |seconds| Label::AsOf { seconds });
+        let backlog = (self.missing_bytes > 0).then_some(Label::ToUpload { bytes: self.missing_bytes });
+        language.join_list([age].into_iter().chain(backlog).map(|label| language.format_text(label)))
     }
 
     pub(crate) fn describe_problem(&self) -> Option<Finding> {
         let cause = match (&self.error, self.age_seconds) {
             (_, Some(age)) if age <= MAX_OFFSITE_AGE_SECONDS && !self.is_refused => return None,
-            (Some(error), _) => format!("Cause: {error}."),
-            (None, age) => format!("It is {} old; the uplink may be too slow.", format_duration(age?)),
+            (Some(error), _) => Detail::Cause { cause: error.clone() },
+            (None, age) => Detail::OffsiteCopyAge { seconds: age? },
         };
         Some(Finding::new(Headline::OffsiteCopyFailing).with_details([cause]))
     }
 }
 
 impl BackupStatus {
-    pub(crate) fn format_age(&self) -> String {
-        let location = match (self.is_in_memory, self.is_on_server_disk) {
-            (true, _) => ", in the server's memory, which a restart clears",
-            (false, true) => ", on the server's own disk",
-            (false, false) => "",
-        };
-        self.age_seconds.map_or("none".to_owned(), |seconds| format!("{} ago{location}", format_duration(seconds)))
+    pub(crate) fn describe_age(&self) -> Label {
+        match self.age_seconds {
+            None => Label::None,
+            Some(seconds) if self.is_in_memory => Label::AgoInMemory { seconds },
+            Some(seconds) if self.is_on_server_disk => Label::AgoOnServerDisk { seconds },
+            Some(seconds) => Label::Ago { seconds },
+        }
     }
 
     pub(crate) fn describe_unsalvaged_states(&self) -> Option<Finding> {
-        let cause =
-            "This server's disk or `seed_dir` has a state of another branch. `pallas export --offline` reads it.";
-        (self.unsalvaged_state_count > 0).then(|| Finding::new(Headline::UnsalvagedCopy).with_details([cause]))
+        (self.unsalvaged_state_count > 0)
+            .then(|| Finding::new(Headline::UnsalvagedCopy).with_details([Detail::StateOfOtherBranch]))
     }
 
     pub(crate) fn describe_problem(&self, state: ServerState) -> Option<Finding> {
         if let Some(error) = &self.error {
-            let details = [Headline::BackupFailing.get_definition().action, &format!("Cause: {error}.")];
+            let details = [Detail::CheckBackupSpace, Detail::Cause { cause: error.clone() }];
             return Some(Finding::new(Headline::BackupFailing).with_details(details));
         }
         // The serving server answers for the site's backups.
@@ -99,19 +99,17 @@ impl BackupStatus {
             return None;
         }
         if self.has_stopped {
-            let advice =
-                "Move the backup disk to this server, and set `backup_dir` or `backup_url` in its configuration.";
-            return Some(Finding::new(Headline::BackupStopped).with_details([advice]));
+            return Some(Finding::new(Headline::BackupStopped).with_details([Detail::MoveBackupDisk]));
         }
         let (max_seconds, advice) = match self.is_scheduled {
-            true => (MAX_SCHEDULED_AGE_SECONDS, "Check the backup disk: it may be slow, or have stopped responding."),
-            false => (MAX_MANUAL_AGE_SECONDS, "Run `pallas backup`, or set `backup_dir`."),
+            true => (MAX_SCHEDULED_AGE_SECONDS, Detail::CheckBackupDisk),
+            false => (MAX_MANUAL_AGE_SECONDS, Detail::RunBackup),
         };
         let cause = match self.unprotected_seconds {
-            _ if self.is_future_dated => "The last backup is dated in the future, so its age is unknown.".to_owned(),
-            Some(seconds) if seconds > max_seconds => format!("There has been none for {}.", format_duration(seconds)),
+            _ if self.is_future_dated => Detail::BackupInFuture,
+            Some(seconds) if seconds > max_seconds => Detail::NoBackupFor { seconds },
             _ => return None,
         };
-        Some(Finding::new(Headline::BackupStale).with_details([&cause, advice]))
+        Some(Finding::new(Headline::BackupStale).with_details([cause, advice]))
     }
 }

@@ -5,6 +5,8 @@ pub mod finding;
 pub mod fleet;
 mod headline;
 pub mod keys;
+pub mod language;
+mod message;
 pub mod metrics;
 pub mod page;
 pub mod privacy;

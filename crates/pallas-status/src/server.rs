@@ -7,8 +7,9 @@ use pallas_wire::status::{BranchStatus, MemberStatus, ReleaseStatus, ServerState
 use serde::{Deserialize, Serialize};
 
 use crate::backup::{BackupStatus, OffsiteStatus};
-use crate::finding::{Finding, Headline, format_bytes, format_count, format_duration};
+use crate::finding::{Detail, Finding, Headline, Label};
 use crate::keys::{describe_key_problems, describe_missing_key, describe_rewrite, format_current_key};
+use crate::language::Language;
 
 /// A page reloads over the link that a rebuild needs, so it lists every device only on request.
 pub const DEFAULT_DEVICE_ROWS: usize = 30;
@@ -70,64 +71,71 @@ impl ServerOverview {
     /// `refusal` is the transport's last refusal.
     pub fn new(site: &str, name: &str, status: ServerStatus, refusal: Option<pallas_net::Refusal>) -> Self {
         let mut findings = vec![describe_missing_key(&status.keys).unwrap_or_else(|| describe_state(&status))];
-        findings.extend(request_devices(&status));
+        // Staff get one request for devices at a time: for saving, else for the server's copy, else for a later rebuild.
+        let request = request_devices(&status);
+        let deferred = status.archive.deferred_attachments.as_ref();
+        let copy_devices = deferred.filter(|_| request.is_none()).map_or(&[][..], |deferred| &deferred.needed_devices);
+        let has_request = request.is_some() || !copy_devices.is_empty();
+        findings.extend(request);
         if status.state == ServerState::Serving || status.archive.readiness.is_some() {
-            findings.extend(describe_readiness(status.archive.readiness.as_ref()));
+            findings.extend(describe_readiness(status.archive.readiness.as_ref(), has_request));
         }
         if let Some(refusal) = refusal.filter(|_| status.state != ServerState::Serving) {
             // Any host can cause a refusal, so it matters only while the server lacks devices.
-            findings.push(Finding::new(Headline::ConnectionsRefused).with_details([refusal]));
+            let cause = refusal.to_string();
+            findings.push(Finding::new(Headline::ConnectionsRefused).with_details([Detail::Cause { cause }]));
         }
-        findings.extend(status.archive.deferred_attachments.as_ref().map(|deferred| {
-            let names = Some(deferred.needed_devices.clone()).filter(|names| !names.is_empty());
-            let procedure = "If the devices below are gone for good, request a forced recovery.";
-            Finding::new(Headline::RestoringAttachments)
-                .with_details([
-                    "Keep all phones and tablets on, and near the Wi-Fi.".into(),
-                    describe_remaining_copy(deferred),
-                ])
-                .with_details(names.is_some().then_some(procedure))
-                .with_details(names.map(|names| Advice::BringDevices { names }))
-        }));
+        findings.extend(deferred.map(|deferred| describe_incomplete_copy(deferred, copy_devices)));
         findings.extend(describe_faults(&status));
         findings.extend(describe_key_problems(&status.keys).into_iter().chain(describe_rewrite(&status)));
         findings.extend(status.branches.iter().filter_map(describe_branch));
         Self { site: site.to_owned(), name: name.to_owned(), findings, backup: Default::default(), status }
     }
 
-    pub(crate) fn list_duties(&self, device: &HolderStatus) -> Vec<&'static str> {
-        let sets = [("voter", &self.status.voters), ("ensemble", &self.status.ensemble)].into_iter();
+    /// Returns the findings with their codes. A server of release 0.4 sends none, but also the status behind them.
+    pub fn list_coded_findings(&self) -> Vec<Finding> {
+        if self.findings.iter().all(|finding| !finding.message.code.is_empty()) {
+            return self.findings.clone();
+        }
+        let derived = Self::new(&self.site, &self.name, self.status.clone(), None).with_backup(self.backup.clone());
+        let find_derived = |finding: &Finding| derived.findings.iter().find(|other| other.headline == finding.headline);
+        self.findings.iter().map(|finding| find_derived(finding).unwrap_or(finding).clone()).collect()
+    }
+
+    pub(crate) fn list_duties(&self, device: &HolderStatus) -> Vec<Label> {
+        let sets = [(Label::Voter, &self.status.voters), (Label::Ensemble, &self.status.ensemble)].into_iter();
         sets.filter(|(_, members)| members.iter().any(|member| *member.name == device.name))
             .map(|(duty, _)| duty)
             .collect()
     }
 
     /// Returns the labelled figures that an engineer looks at first.
-    pub fn list_figures(&self) -> Vec<(&'static str, String)> {
-        let status = &self.status;
+    pub fn list_figures(&self, language: &Language) -> Vec<(Label, String)> {
+        let (status, format_label) = (&self.status, |label: Label| language.format_text(label));
         let format_members = |members: &[MemberStatus]| {
-            format!("{} of {}", members.iter().filter(|member| member.is_online).count(), members.len())
+            let count = members.iter().filter(|member| member.is_online).count();
+            format_label(Label::CountOfTotal { count, total: members.len() })
         };
+        let margin = status.archive.readiness.as_ref().map(|report| report.now.margin.to_string());
+        let standbys = (!status.standbys.is_empty()).then(|| language.join_list(&status.standbys));
         let mut figures = vec![
-            ("State", format!("{:?}", status.state).to_lowercase()),
-            ("Epoch", status.epoch.to_string()),
-            ("Saved position", status.saved_position.0.to_string()),
-            ("Sealed position", status.sealed_position.0.to_string()),
-            ("Stored history", format_bytes(status.archive.stored_bytes)),
-            ("Devices connected", status.connected_device_count.to_string()),
-            ("Voters online", format_members(&status.voters)),
-            ("Ensemble online", format_members(&status.ensemble)),
-            ("Last backup", self.backup.format_age()),
-            (
-                "Rebuild margin",
-                status.archive.readiness.as_ref().map_or("unknown".into(), |report| report.now.margin.to_string()),
-            ),
-            ("Standbys", if status.standbys.is_empty() { "none".into() } else { status.standbys.join(", ") }),
-            ("Revoked keys", status.revoked_keys.len().to_string()),
-            ("Data key", format_current_key(status)),
+            (Label::State, format_label(Label::from_state(status.state))),
+            (Label::Epoch, status.epoch.to_string()),
+            (Label::SavedPosition, status.saved_position.0.to_string()),
+            (Label::SealedPosition, status.sealed_position.0.to_string()),
+            (Label::StoredHistory, language.format_size(status.archive.stored_bytes)),
+            (Label::DevicesConnected, status.connected_device_count.to_string()),
+            (Label::VotersOnline, format_members(&status.voters)),
+            (Label::EnsembleOnline, format_members(&status.ensemble)),
+            (Label::LastBackup, format_label(self.backup.describe_age())),
+            (Label::RebuildMargin, margin.unwrap_or_else(|| format_label(Label::Unknown))),
+            (Label::Standbys, standbys.unwrap_or_else(|| format_label(Label::None))),
+            (Label::RevokedKeys, status.revoked_keys.len().to_string()),
+            (Label::DataKey, format_current_key(status, language)),
         ];
-        figures.extend(self.backup.offsite.iter().map(|offsite| ("Off-site copy", offsite.format_progress())));
-        figures.extend(list_release_figures(&status.releases));
+        figures
+            .extend(self.backup.offsite.iter().map(|offsite| (Label::OffsiteCopy, offsite.format_progress(language))));
+        figures.extend(list_release_figures(&status.releases, language));
         figures
     }
 
@@ -140,74 +148,70 @@ impl ServerOverview {
     }
 }
 
-fn list_release_figures(releases: &ReleaseStatus) -> [(&'static str, String); 3] {
+fn list_release_figures(releases: &ReleaseStatus, language: &Language) -> [(Label, String); 3] {
+    let unknown = language.format_text(Label::Unknown);
     let others = releases.other_servers.iter();
-    let others = others.map(|(name, release)| format!("; {name}: {}", release.as_deref().unwrap_or("unknown")));
+    let others = others.map(|(name, release)| format!("; {name}: {}", release.as_ref().unwrap_or(&unknown)));
+    let server_releases = releases.server.clone() + &others.collect::<String>();
     let format_level = match releases.format_level {
-        0 => "unknown".into(),
-        level if level < releases.max_format_level => format!("{level}; see `pallas site upgrade`"),
+        0 => unknown,
+        level if level < releases.max_format_level => language.format_text(Label::UpgradableLevel { level }),
         level => level.to_string(),
     };
     [
-        ("Server release", releases.server.clone() + &others.collect::<String>()),
-        ("Device releases", format_device_releases(releases)),
-        ("Format level", format_level),
+        (Label::ServerRelease, server_releases),
+        (Label::DeviceReleases, format_device_releases(releases, language)),
+        (Label::FormatLevel, format_level),
     ]
 }
 
-pub fn format_device_releases(releases: &ReleaseStatus) -> String {
-    let counts = Vec::from_iter(releases.device_counts.iter().map(|(release, count)| format!("{count} on {release}")));
-    if counts.is_empty() { "none".into() } else { counts.join(", ") }
+pub fn format_device_releases(releases: &ReleaseStatus, language: &Language) -> String {
+    if releases.device_counts.is_empty() {
+        return language.format_text(Label::None);
+    }
+    let counts = releases.device_counts.clone().into_iter();
+    language.join_list(counts.map(|(release, count)| language.format_text(Label::CountOnRelease { count, release })))
 }
 
 fn describe_state(status: &ServerStatus) -> Finding {
-    let connected_devices = format_count(status.connected_device_count as u64, "device");
+    let count = status.connected_device_count;
     let full_space = status.archive.space.filter(|space| space.shortage == Some(Shortage::Records));
     match (&status.fault, status.state) {
         (Some(fault), _) => Finding::describe_server_fault(fault),
         (None, ServerState::Serving) if status.needed_devices.is_some() => {
-            Finding::describe_outage("Too few devices are connected to the server.")
+            Finding::describe_outage(Detail::TooFewDevices)
         }
-        (None, ServerState::Serving) if status.archive.is_importing => Finding::new(Headline::Importing)
-            .with_details(["Keep working: each device keeps its new work, and sends it after the import."]),
+        (None, ServerState::Serving) if status.archive.is_importing => {
+            Finding::new(Headline::Importing).with_details([Detail::SentAfterImport])
+        }
         (None, ServerState::Serving) if full_space.is_some_and(|space| space.admits_small_writes) => {
-            Finding::new(Headline::SiteFull)
-                .with_details(["Only small changes still fit. Others wait on their devices."])
+            Finding::new(Headline::SiteFull).with_details([Detail::OnlySmallChangesFit])
         }
-        (None, ServerState::Serving) if full_space.is_some() => {
-            Finding::describe_outage(Headline::SiteFull.get_definition().text)
-        }
+        (None, ServerState::Serving) if full_space.is_some() => Finding::describe_outage(Detail::DevicesFull),
         (None, ServerState::Serving) => match status.write_stall_seconds {
-            None => Finding::new(Headline::Saving).with_details(status.backlog.map(|backlog| {
-                let changes = format_count(backlog.write_count, "change");
-                format!("The server is catching up: at least {changes} are still on their way from the devices.")
-            })),
-            Some(seconds) => Finding::describe_outage(&format!(
-                "The server has received work, but has saved none for {}.",
-                format_duration(seconds)
-            )),
+            None => Finding::new(Headline::Saving)
+                .with_details(status.backlog.map(|backlog| Detail::CatchingUp { count: backlog.write_count })),
+            Some(seconds) => Finding::describe_outage(Detail::WritesStalled { seconds }),
         },
-        (None, ServerState::Electing) if status.are_devices_arriving => Finding::describe_rebuild(0, 0, None)
-            .with_details([format!("The server has found {connected_devices} so far.")]),
-        (None, ServerState::Electing) => {
-            Finding::describe_outage(&format!("The server is looking for devices, and has found {connected_devices}."))
+        (None, ServerState::Electing) if status.are_devices_arriving => {
+            Finding::describe_rebuild(0, 0, None).with_details([Detail::DevicesFound { count }])
         }
-        (None, ServerState::Bootstrapping) => Finding::new(Headline::Bootstrapping)
-            .with_details([format!("It needs 7, and has found {connected_devices}.")]),
+        (None, ServerState::Electing) => Finding::describe_outage(Detail::LookingForDevices { count }),
+        (None, ServerState::Bootstrapping) => {
+            Finding::new(Headline::Bootstrapping).with_details([Detail::FirstDevicesFound { count }])
+        }
         (None, ServerState::Standby) => Finding::new(Headline::Standby)
-            .with_details(["Another server is in charge. This one takes over if the other one stops."])
+            .with_details([Detail::OtherServerInCharge])
             .with_details(status.prefetch.as_ref().and_then(describe_prefetch)),
-        (None, ServerState::Restoring) if full_space.is_some() => Finding::describe_outage(
-            "The rebuild is waiting for space. Free a few megabytes on the devices, or bring others that have space.",
-        ),
+        (None, ServerState::Restoring) if full_space.is_some() => Finding::describe_outage(Detail::RebuildAwaitsSpace),
         (None, ServerState::Restoring) => {
             if let (None, Some(error)) = (&status.archive.restore, &status.archive.last_error) {
-                return Finding::describe_outage(&format!("The rebuild failed, and the server will retry: {error}."));
+                return Finding::describe_outage(Detail::RebuildFailed { cause: error.clone() });
             }
             let restore = status.archive.restore.clone().unwrap_or_default();
             let is_blocked = status.needed_devices.is_some() && !status.are_devices_arriving;
             if is_blocked && restore.verified_bytes >= restore.total_bytes {
-                return Finding::describe_outage("The rebuild is waiting for more devices.");
+                return Finding::describe_outage(Detail::RebuildAwaitsDevices);
             }
             let remaining_seconds = restore.remaining_seconds.filter(|_| !is_blocked);
             Finding::describe_rebuild(
@@ -219,41 +223,36 @@ fn describe_state(status: &ServerStatus) -> Finding {
     }
 }
 
-fn describe_prefetch(prefetch: &PrefetchStatus) -> Option<&'static str> {
+fn describe_prefetch(prefetch: &PrefetchStatus) -> Option<Detail> {
     match prefetch.progress {
-        Some(_) => Some("It is copying the history, so that it can take over sooner."),
-        None => (prefetch.position > 0).then_some("It has a copy of the history."),
+        Some(_) => Some(Detail::CopyingHistory),
+        None => (prefetch.position > 0).then_some(Detail::HasHistoryCopy),
     }
 }
 
 fn request_devices(status: &ServerStatus) -> Option<Finding> {
-    let needed = status
-        .needed_devices
-        .as_ref()
-        .filter(|_| status.state != ServerState::Standby && !status.are_devices_arriving)?;
-    let mut finding = Finding::request_devices(needed.count, &needed.names)?;
-    if !needed.is_sufficient && needed.names.len() < needed.count {
-        finding.details.retain(|_| !needed.names.is_empty());
-        let advice =
-            "It cannot name them all. Bring the site's devices that are off or away, starting with the last shift's.";
-        finding.details.insert(0, advice.into());
-    } else if !needed.is_sufficient {
-        finding
-            .details
-            .insert(0, "It cannot tell yet whether these are enough, so bring any others that you find too.".into());
-    } else if needed.count == needed.names.len() {
-        finding.details.insert(0, "If you cannot find one of these, bring as many others as you can.".into());
-    }
-    let releases = &status.releases;
+    let is_waiting = status.state != ServerState::Standby && !status.are_devices_arriving;
+    let needed = status.needed_devices.as_ref().filter(|needed| is_waiting && needed.count > 0)?;
+    let (count, name_count, releases) = (needed.count, needed.names.len(), &status.releases);
     let has_older_devices = releases.device_counts.keys().any(|release| *release != releases.server);
-    if needed.names.is_empty() && has_older_devices && releases.format_level == releases.max_format_level {
-        finding.details.insert(0, "Only devices with the newest app count, so update the app on the others.".into());
-    }
-    Some(finding)
+    let needs_upgrades = name_count == 0 && has_older_devices && releases.format_level == releases.max_format_level;
+    let caveat = match needed.is_sufficient {
+        false if name_count < count => Some(Detail::CannotNameAll),
+        false => Some(Detail::MayNeedOthers),
+        true => (name_count == count).then_some(Detail::BringOthersInstead),
+    };
+    let request = match name_count {
+        0 => needed.is_sufficient.then_some(Detail::EnrolAnyDevices { count }),
+        _ if count < name_count => Some(Detail::BringAnyListed { count }),
+        _ => Some(Detail::BringAllListed),
+    };
+    let details = [needs_upgrades.then_some(Detail::OnlyNewestAppCounts), caveat, request].into_iter().flatten();
+    Some(Finding::new(Headline::DevicesNeeded { count }).with_details(details).with_devices(&needed.names))
 }
 
-/// Returns whether the site could rebuild, and then any warning about its storage.
-fn describe_readiness(report: Option<&ReadinessReport>) -> Vec<Finding> {
+/// Returns whether the site could rebuild, and then any warning about its storage. It makes the most urgent of the
+/// report's requests for devices, unless the page already `has_request`.
+fn describe_readiness(report: Option<&ReadinessReport>, has_request: bool) -> Vec<Finding> {
     let Some(report) = report else { return vec![Finding::new(Headline::ReadinessUnknown)] };
     let (storage_advice, advice): (Vec<_>, Vec<_>) = report.advice.iter().partition(|advice| {
         matches!(advice, Advice::AddStorage { .. } | Advice::PlanStorage { .. } | Advice::EndShortage(_))
@@ -263,40 +262,47 @@ fn describe_readiness(report: Option<&ReadinessReport>) -> Vec<Finding> {
         _ if advice.is_empty() => Headline::Ready,
         _ => Headline::AtRisk,
     };
-    let duration = format!("A rebuild takes about {}.", format_duration(report.expected_rebuild_seconds));
-    let mut findings =
-        vec![Finding::new(headline).with_details(report.needed_sleepers).with_details(advice).with_details([duration])];
-    findings
-        .extend((!storage_advice.is_empty()).then(|| Finding::new(Headline::StorageLow).with_details(storage_advice)));
-    findings
+    let (server_advice, requests): (Vec<_>, Vec<_>) =
+        advice.into_iter().partition(|advice| matches!(advice, Advice::UpgradeSpares { .. } | Advice::AwaitSalvage));
+    let request = report.needed_sleepers.map(Detail::from).or(requests.into_iter().next().map(Detail::from));
+    let finding = Finding::new(headline)
+        .with_details(request.filter(|_| !has_request))
+        .with_details(server_advice)
+        .with_details([Detail::RebuildTime { seconds: report.expected_rebuild_seconds }]);
+    let storage = (!storage_advice.is_empty()).then(|| Finding::new(Headline::StorageLow).with_details(storage_advice));
+    [finding].into_iter().chain(storage).collect()
 }
 
 fn describe_branch(branch: &BranchStatus) -> Option<Finding> {
     (!branch.is_salvaged || branch.is_fork && branch.is_recent).then_some(())?;
-    let [writes, conflicts] = [(branch.salvaged_write_count, "change"), (branch.conflict_count, "conflict")]
-        .map(|(count, noun)| format_count(count, noun));
+    let (change_count, conflict_count) = (branch.salvaged_write_count, branch.conflict_count);
     let finding = Finding::new(if branch.is_fork { Headline::Forked } else { Headline::HistoryMissing })
-        .with_details([format!("Recovered: {writes}, with {conflicts} to review.")])
-        .with_details((branch.conflict_count > 0).then_some("`pallas restore adopt` shows those that need no review."))
-        .with_details((!branch.needed_devices.is_empty()).then_some("These devices hold the rest:"));
+        .with_details([Detail::Recovered { change_count, conflict_count }])
+        .with_details((conflict_count > 0).then_some(Detail::AdoptBranch))
+        .with_details((!branch.needed_devices.is_empty()).then_some(Detail::HoldersOfRest));
     Some(finding.with_devices(&branch.needed_devices))
 }
 
 fn describe_refused_devices(releases: &ReleaseStatus) -> Option<Finding> {
-    let finding =
-        Finding::new(Headline::RefusedDevices).with_details(["They keep that work. Update the app on these:"]);
+    let finding = Finding::new(Headline::RefusedDevices).with_details([Detail::UpdateListed]);
     (!releases.refused_devices.is_empty()).then(|| finding.with_devices(&releases.refused_devices))
 }
 
+fn describe_incomplete_copy(deferred: &DeferredStatus, requested_devices: &[String]) -> Finding {
+    let request = [Detail::RequestForcedRecovery, Detail::BringDevices { names: requested_devices.to_vec() }];
+    Finding::new(Headline::RestoringAttachments)
+        .with_details([Detail::KeepDevicesOn, describe_remaining_copy(deferred)])
+        .with_details(request.into_iter().filter(|_| !requested_devices.is_empty()))
+}
+
 /// Says how much of a server's copy is still only on the devices.
-pub fn describe_remaining_copy(deferred: &DeferredStatus) -> String {
-    let amount = match deferred.remaining_bytes {
+pub fn describe_remaining_copy(deferred: &DeferredStatus) -> Detail {
+    match (deferred.remaining_bytes.div_ceil(1_000_000), deferred.remaining_seconds) {
         // A server of release 0.4 reports no size.
-        0 => format!("{} parts", deferred.remaining_stripe_count),
-        bytes => format!("{} MB", bytes.div_ceil(1_000_000)),
-    };
-    let duration = deferred.remaining_seconds.map(|seconds| format!(", about {} min", seconds.div_ceil(60)));
-    format!("Left to copy from the devices: {amount}{}. Backups wait for that.", duration.unwrap_or_default())
+        (0, _) => Detail::PartsLeftToCopy { count: deferred.remaining_stripe_count },
+        (mb, Some(seconds)) => Detail::LeftToCopyWithTime { mb, minutes: seconds.div_ceil(60) },
+        (mb, None) => Detail::LeftToCopy { mb },
+    }
 }
 
 fn describe_faults(status: &ServerStatus) -> Vec<Finding> {
@@ -304,12 +310,12 @@ fn describe_faults(status: &ServerStatus) -> Vec<Finding> {
     if let Some(failure) =
         status.archive.seal_failure.as_ref().filter(|failure| failure.seconds >= MIN_SEAL_FAILURE_SECONDS)
     {
-        let detail = format!("Every seal has failed for {}: {}.", format_duration(failure.seconds), failure.cause);
+        let detail = Detail::SealsFailed { seconds: failure.seconds, cause: failure.cause.clone() };
         findings.push(Finding::new(Headline::SealFailing).with_details([detail]));
     }
     match status.archive.last_drill.as_ref().map(|drill| &drill.outcome) {
         Some(DrillOutcome::Failed { reason }) => {
-            findings.push(Finding::new(Headline::DrillFailed).with_details([reason]));
+            findings.push(Finding::new(Headline::DrillFailed).with_details([Detail::Cause { cause: reason.clone() }]));
         }
         Some(DrillOutcome::Blocked { .. }) => {
             findings.push(Finding::new(Headline::DrillBlocked));
@@ -317,8 +323,7 @@ fn describe_faults(status: &ServerStatus) -> Vec<Finding> {
         Some(DrillOutcome::Passed) | None => {}
     }
     if !status.foreign_devices.is_empty() {
-        let finding = Finding::new(Headline::ForeignDevices)
-            .with_details(["Do not reset these devices. Tell headquarters about them:"]);
+        let finding = Finding::new(Headline::ForeignDevices).with_details([Detail::ReportListed]);
         findings.push(finding.with_devices(&status.foreign_devices));
     }
     findings.extend(describe_refused_devices(&status.releases));
@@ -418,6 +423,46 @@ mod tests {
             status.releases.format_level = format_level;
             assert_eq!(format_findings(status.clone(), None).contains("update the app"), format_level == 5);
         }
+    }
+
+    #[test]
+    fn a_page_makes_one_request_for_devices() {
+        let readiness = serde_json::json!({
+            "verdict": "blocked", "needed_sleepers": {"count": 2},
+            "now": {"device_count": 4, "margin": -1, "blocked_stripe_count": 1, "needed_devices": ["Ward 3"]},
+            "advice": [{"bring_devices": {"names": ["Ward 3"]}}, {"add_stable_devices": {"count": 1}}],
+            "expected_rebuild_seconds": 9, "stable_device_count": 0, "stored_bytes": 0, "capacity_bytes": 0, "expansion": 4,
+        });
+        let needed_devices = NeededDevices::find_site_shortfall(4);
+        let mut status = ServerStatus { state: ServerState::Serving, needed_devices, ..ServerStatus::default() };
+        status.archive.readiness = serde_json::from_value(readiness).unwrap();
+        status.archive.deferred_attachments.get_or_insert_default().needed_devices = vec!["Pharmacy".into()];
+        let requests = ["1 more device", "Pharmacy", "2 more people", "Ward 3", "1 more tablet"];
+        let meet_requests: [fn(&mut ServerStatus); 5] = [
+            |status| status.needed_devices = None,
+            |status| status.archive.deferred_attachments = None,
+            |status| status.archive.readiness.as_mut().unwrap().needed_sleepers = None,
+            |status| drop(status.archive.readiness.as_mut().unwrap().advice.remove(0)),
+            |_| {},
+        ];
+        for (expected, meet_request) in requests.into_iter().zip(meet_requests) {
+            let text = format_findings(status.clone(), None);
+            assert_eq!(Vec::from_iter(requests.into_iter().filter(|request| text.contains(request))), [expected]);
+            meet_request(&mut status);
+        }
+    }
+
+    #[test]
+    fn findings_of_release_0_4_get_their_codes_from_the_status() {
+        let overview = ServerOverview::new("north", "spare", ServerStatus::default(), Some(Refusal::OtherSite));
+        let mut json = serde_json::to_value(&overview).unwrap();
+        for finding in json["findings"].as_array_mut().unwrap() {
+            let fields_of_0_4 = ["level", "headline", "details", "device_names", "progress_percent"];
+            finding.as_object_mut().unwrap().retain(|name, _| fields_of_0_4.contains(&name.as_str()));
+        }
+        let findings = serde_json::from_value::<ServerOverview>(json).unwrap().list_coded_findings();
+        assert_eq!(findings[0], overview.findings[0]);
+        assert_eq!(findings[1].to_string(), overview.findings[1].to_string());
     }
 
     #[test]

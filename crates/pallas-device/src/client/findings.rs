@@ -1,7 +1,8 @@
 //! The status in plain words, and the page that shows it to staff.
 
-use pallas_status::finding::{Finding, Headline, format_bytes, format_count};
-use pallas_status::page::render_device_page;
+use pallas_status::finding::{Detail, Finding, Headline, Label};
+use pallas_status::language::Language;
+use pallas_status::page::{PageContext, render_device_page};
 use pallas_status::server::ServerSnapshot;
 use pallas_wire::attachment::Attachment;
 use pallas_wire::collection::{ATTACHMENT_COLLECTION, CHUNK_COLLECTION};
@@ -12,16 +13,22 @@ use crate::{ConnectionState, Status, WriteFilter};
 
 impl Device {
     /// Asks the servers for their status. The first finding says whether work is being saved.
+    /// [`Finding::translate`] gives one in another language than English.
     pub async fn list_findings(&self) -> Vec<Finding> {
         let (_, findings, _) = query_findings(self).await;
         findings
     }
 
-    /// Returns the findings as an HTML page, which shows no record and needs no other file.
+    /// Returns the findings as an HTML page in English, which shows no record and needs no other file.
     pub async fn render_status_page(&self) -> String {
+        self.render_translated_status_page(PageContext::without_links(Language::get_english())).await
+    }
+
+    /// Like [`Self::render_status_page`], in the language of `page`.
+    pub async fn render_translated_status_page(&self, page: PageContext<'_>) -> String {
         let (status, findings, snapshot) = query_findings(self).await;
-        let title = format!("Site {}, device {}", status.site, status.device);
-        render_device_page(&title, &findings, &list_figures(&status), snapshot.as_ref())
+        let title = Label::DeviceTitle { site: status.site.to_string(), name: status.device.to_string() };
+        render_device_page(page, title, &findings, &list_figures(&status, page.language), snapshot.as_ref())
     }
 }
 
@@ -33,19 +40,17 @@ async fn query_findings(device: &Device) -> (Status, Vec<Finding>, Option<Server
     let site_findings = match &snapshot {
         // A server may be serving others before this device has a session with it.
         Some(ServerSnapshot { overview, .. }) if status.has_quorum || overview.status.state != ServerState::Serving => {
-            overview.findings.clone()
+            overview.list_coded_findings()
         }
         None if status.has_quorum && answers.is_empty() => {
-            vec![Finding::describe_outage("The server does not answer.")]
+            vec![Finding::describe_outage(Detail::ServerSilent)]
         }
         None if !answers.is_empty() => {
-            vec![Finding::describe_outage(
-                "The server does not answer. A spare is on, and takes over if it has stopped.",
-            )]
+            vec![Finding::describe_outage(Detail::ServerSilentSpareOn)]
         }
         _ => vec![describe_site(&status)],
     };
-    let waiting_write = if status.is_waiting_for_space { name_oldest_pending_write(device).await } else { None };
+    let waiting_write = if status.is_waiting_for_space { describe_oldest_pending_write(device).await } else { None };
     let findings = add_device_findings(&status, waiting_write, site_findings);
     (status, findings, snapshot)
 }
@@ -79,78 +84,75 @@ fn describe_site(status: &Status) -> Finding {
             Finding::describe_rebuild(restore.verified_bytes, restore.total_bytes, remaining_seconds)
         }
         _ if status.has_quorum => Finding::new(Headline::Saving),
-        (ConnectionState::Online, _) => Finding::describe_outage("Too few devices are connected to the server."),
-        _ => Finding::describe_outage(
-            "This device finds no server. Check its Wi-Fi. If other devices say the same, switch on the spare.",
-        )
-        .with_details(status.network.error.iter().map(|error| format!("Last error: {error}."))),
+        (ConnectionState::Online, _) => Finding::describe_outage(Detail::TooFewDevices),
+        _ => Finding::describe_outage(Detail::NoServerFound)
+            .with_details(status.network.error.clone().map(|cause| Detail::LastError { cause })),
     }
 }
 
-async fn name_oldest_pending_write(device: &Device) -> Option<String> {
+async fn describe_oldest_pending_write(device: &Device) -> Option<Detail> {
     let changes = device.list_writes(WriteFilter::Pending, None, 1).await.ok()?.items.pop()?.write.changes;
     let internal =
         changes.iter().filter(|change| matches!(&*change.key.collection, ATTACHMENT_COLLECTION | CHUNK_COLLECTION));
     let mut attachments = internal.filter_map(|change| serde_json::from_slice::<Attachment>(&change.value).ok());
     Some(match attachments.next() {
-        Some(Attachment { key, .. }) => format!("The attachment {:?} of {}/{}", key.name, key.collection, key.id),
-        None => changes.first().map(|change| format!("The change to {}/{}", change.key.collection, change.key.id))?,
+        Some(Attachment { key, .. }) => Detail::AttachmentExceedsSpace {
+            name: key.name.to_string(),
+            record: format!("{}/{}", key.collection, key.id),
+        },
+        None => {
+            let key = &changes.first()?.key;
+            Detail::ChangeExceedsSpace { record: format!("{}/{}", key.collection, key.id) }
+        }
     })
 }
 
 /// The first of `findings` says whether work is being saved. A fault of the device replaces it.
-fn add_device_findings(status: &Status, waiting_write: Option<String>, mut findings: Vec<Finding>) -> Vec<Finding> {
+fn add_device_findings(status: &Status, waiting_write: Option<Detail>, mut findings: Vec<Finding>) -> Vec<Finding> {
     if let Some(first) = findings.first_mut() {
         if let Some(error) = &status.storage.error {
             *first = Finding::new(Headline::DeviceStorageFailed)
-                .with_details([&format!("Cause: {error}."), "Free some space on it, or use another device."]);
+                .with_details([Detail::Cause { cause: error.clone() }, Detail::FreeDeviceSpace]);
         } else if status.is_outbox_full {
-            *first = Finding::new(Headline::DeviceStorageFailed).with_details([
-                "It had no room for the last change.",
-                "Use another device for now. This one has room again once its work is saved.",
-            ]);
+            *first = Finding::new(Headline::DeviceStorageFailed)
+                .with_details([Detail::NoRoomForLastChange, Detail::UseOtherDevice]);
         } else if status.is_revoked {
-            *first = Finding::new(Headline::DeviceBlocked).with_details([
-                "It is revoked, or its invitation is void.",
-                "Ask for a new invitation. The device keeps its unsent work.",
-            ]);
+            *first =
+                Finding::new(Headline::DeviceBlocked).with_details([Detail::DeviceRevoked, Detail::AskForInvitation]);
         } else if status.is_upload_stalled && *first == Finding::new(Headline::Saving) {
-            *first = waiting_write.map_or(Finding::new(Headline::DeviceStalled), |name| {
-                Finding::new(Headline::WaitingForSpace).with_details([
-                    format!("{name} is too large for the space that the site's devices have left."),
-                    "This device keeps it, and saves its later work after it.".into(),
-                ])
+            *first = waiting_write.map_or(Finding::new(Headline::DeviceStalled), |write| {
+                Finding::new(Headline::WaitingForSpace).with_details([write, Detail::LaterWorkFollows])
             });
         }
         if status.background_uploads > 0 {
-            first.details.push(format!("Still uploading: {}.", format_count(status.background_uploads, "attachment")));
+            first.add_detail(Detail::StillUploading { count: status.background_uploads });
         }
         if status.pending_writes > 0 {
-            first.details.push(format!("Waiting on this device: {}.", format_count(status.pending_writes, "change")));
+            first.add_detail(Detail::WaitingOnDevice { count: status.pending_writes });
         }
     }
     if status.is_last_write_too_large {
-        let detail = "The device did not store the last change. It still stores smaller ones.";
-        findings.push(Finding::new(Headline::ChangeTooLarge).with_details([detail]));
+        findings.push(Finding::new(Headline::ChangeTooLarge).with_details([Detail::StoresSmallerChanges]));
     }
     let unreadable_count = status.unreadable_writes + u64::from(status.storage.has_interrupted_write);
     if unreadable_count > 0 {
-        let finding = Finding::new(Headline::UnreadableWrites).with_details(["Check its latest entries."]);
-        findings.push(finding.with_figure(&format_count(unreadable_count, "stored change")));
+        let finding = Finding::new(Headline::UnreadableWrites { count: unreadable_count });
+        findings.push(finding.with_details([Detail::CheckLatestEntries]));
     }
     findings
 }
 
 /// Returns the labelled figures that an engineer looks at first.
-pub fn list_figures(status: &Status) -> Vec<(&'static str, String)> {
+pub fn list_figures(status: &Status, language: &Language) -> Vec<(Label, String)> {
     let storage = &status.storage;
+    let used_storage = Label::SizeOfTotal { bytes: storage.used_bytes, total_bytes: storage.cap_bytes };
     vec![
-        ("State", format!("{:?}", status.state).to_lowercase()),
-        ("Epoch", status.epoch.to_string()),
-        ("Pending writes", status.pending_writes.to_string()),
-        ("Outbox writes", status.outbox_writes.to_string()),
-        ("Voter", if status.is_voter { "yes" } else { "no" }.to_owned()),
-        ("Storage used", format!("{} of {}", format_bytes(storage.used_bytes), format_bytes(storage.cap_bytes))),
-        ("Fragments", format_bytes(storage.fragment_bytes)),
+        (Label::State, language.format_text(Label::from_state(status.state))),
+        (Label::Epoch, status.epoch.to_string()),
+        (Label::PendingWrites, status.pending_writes.to_string()),
+        (Label::OutboxWrites, status.outbox_writes.to_string()),
+        (Label::IsVoter, language.format_text(if status.is_voter { Label::Yes } else { Label::No })),
+        (Label::StorageUsed, language.format_text(used_storage)),
+        (Label::Fragments, language.format_size(storage.fragment_bytes)),
     ]
 }

@@ -47,6 +47,8 @@ pub struct ServerOptions {
     pub report_url: Option<reqwest::Url>,
     /// Whether HTTP clients on other computers see device names and presence.
     pub has_public_device_names: bool,
+    /// The languages of the status pages.
+    pub catalogues: pallas_status::language::Catalogues,
     pub archive: ArchiveConfig,
 }
 
@@ -96,6 +98,7 @@ pub async fn run_server(options: ServerOptions, shutdown: impl Future<Output = (
         http_address,
         report_url,
         has_public_device_names,
+        catalogues,
         archive: archive_config,
         ..
     } = options;
@@ -131,7 +134,8 @@ pub async fn run_server(options: ServerOptions, shutdown: impl Future<Output = (
         backup,
         is_redacted: false,
     };
-    let http_address = crate::http::start_services(source, http_address, has_public_device_names, report_url).await?;
+    let http_address =
+        crate::http::start_services(source, http_address, has_public_device_names, catalogues, report_url).await?;
     DataDirectory::record_http_address(directory.path(), http_address);
     AdminService::new(store, archive.clone(), copy.clone(), backup_source, merge_policy, handle)
         .start_listener(directory.path())

@@ -44,7 +44,7 @@ impl ServerStorage {
         };
         tokio::select! {
             result = retry_opening => result,
-            Err(error) = serve_start_error(options.http_address, options.credential.name(), &error) => Err(error),
+            Err(error) = serve_start_error(options, &error) => Err(error),
         }
     }
 

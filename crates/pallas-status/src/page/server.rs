@@ -5,44 +5,47 @@ use pallas_wire::quorum::FAULT_BOUND;
 use pallas_wire::status::ServerStatus;
 use pallas_wire::status::archive::{AbsenceBound, HolderStatus};
 
-use super::{render_figures, render_live_page, render_table};
-use crate::finding::{Level, format_bytes, format_count, format_duration};
+use super::PageContext;
+use crate::finding::{Detail, Label, Level};
 use crate::server::ServerSnapshot;
 
 const MAX_EPOCH_ROWS: usize = 10;
 
-pub fn render_server_page(snapshot: &ServerSnapshot) -> String {
+pub fn render_server_page(page: PageContext, snapshot: &ServerSnapshot) -> String {
     let overview = &snapshot.overview;
-    let content = html! {
-        @for finding in &overview.findings { (finding) }
-        h2 { "For the engineer" }
-        (render_server_details(snapshot))
-        @if (1..snapshot.device_count).contains(&snapshot.devices.len()) { p { a href="/devices" { "Show all devices" } } }
+    let details = html! {
+        h2 { (page.format_text(Label::ForEngineer)) }
+        (render_server_details(page, snapshot))
+        @if (1..snapshot.device_count).contains(&snapshot.devices.len()) {
+            p { a href=(page.format_link("/devices")) { (page.format_text(Label::ShowAllDevices)) } }
+        }
         // A download in the same tab would cancel the reload.
-        p { a href="/v1/report" download target="_blank" { "Download a report for headquarters" } }
+        p { a href="/v1/report" download target="_blank" { (page.format_text(Label::DownloadReport)) } }
     };
-    render_live_page(&format!("Site {}, server {}", overview.site, overview.name), content)
+    let title = page.format_text(Label::ServerTitle { site: overview.site.clone(), name: overview.name.clone() });
+    page.render_live_page(&title, &overview.findings, details)
 }
 
-pub(super) fn render_server_details(snapshot: &ServerSnapshot) -> Markup {
+pub(super) fn render_server_details(page: PageContext, snapshot: &ServerSnapshot) -> Markup {
     html! {
-        (render_figures(&snapshot.overview.list_figures()))
-        h3 { "Coverage" }
-        (render_coverage(snapshot))
-        h3 { "Background jobs" }
-        (render_jobs(&snapshot.overview.status))
-        h3 { "Epochs" }
-        (render_epochs(&snapshot.overview.status))
-        h3 { "Devices (" (snapshot.devices.len()) " of " (snapshot.device_count) ")" }
+        (page.render_figures(&snapshot.overview.list_figures(page.language)))
+        h3 { (page.format_text(Label::Coverage)) }
+        (render_coverage(page, snapshot))
+        h3 { (page.format_text(Label::BackgroundJobs)) }
+        (render_jobs(page, &snapshot.overview.status))
+        h3 { (page.format_text(Label::Epochs)) }
+        (render_epochs(page, &snapshot.overview.status))
+        h3 { (page.format_text(Label::DevicesHeading { count: snapshot.devices.len(), total: snapshot.device_count })) }
         @if snapshot.devices.is_empty() && snapshot.device_count > 0 {
-            p { "The status page on each phone lists them." }
+            p { (page.format_text(Label::DevicesOnPhones)) }
         } @else {
-            (render_devices(snapshot))
+            (render_devices(page, snapshot))
         }
     }
 }
 
-fn render_coverage(ServerSnapshot { overview, coverage_cells, stripes_per_cell, .. }: &ServerSnapshot) -> Markup {
+fn render_coverage(page: PageContext, snapshot: &ServerSnapshot) -> Markup {
+    let ServerSnapshot { overview, coverage_cells, stripes_per_cell, .. } = snapshot;
     let classify_margin = |margin| match usize::try_from(margin) {
         Err(_) => Level::Critical,
         Ok(margin) if margin < FAULT_BOUND => Level::Warning,
@@ -54,65 +57,68 @@ fn render_coverage(ServerSnapshot { overview, coverage_cells, stripes_per_cell, 
     let margins = coverage_cells.iter().map(|&margin| margin.min(max_margin));
     html! {
         @if coverage_cells.is_empty() {
-            p { "This server knows of no sealed history." }
+            p { (page.format_text(Label::NoSealedHistory)) }
         } @else {
-            p {
-                "How many online devices could fail, oldest history first, "
-                (format_count(*stripes_per_cell as u64, "stripe")) " per cell. Below 0, a rebuild waits."
-            }
+            p { (page.format_text(Label::CoverageLegend { count: *stripes_per_cell })) }
             .coverage { @for margin in margins { span.(classify_margin(margin)) { (margin) } } }
         }
     }
 }
 
-fn render_jobs(status: &ServerStatus) -> Markup {
+fn render_jobs(page: PageContext, status: &ServerStatus) -> Markup {
     let rows = status.archive.jobs.iter().map(|job| {
-        let remaining = job.remaining_stripe_count.map_or("building".to_owned(), |count| count.to_string());
-        (None, [format!("{:?}", job.kind), remaining])
+        let remaining = job.remaining_stripe_count.map_or(page.format_text(Label::Building), |count| count.to_string());
+        (None, [page.format_text(Label::JobName { kind: format!("{:?}", job.kind) }), remaining])
     });
     html! {
-        @if status.archive.jobs.is_empty() { p { "None." } } @else { (render_table(["Job", "Stripes left"], rows)) }
-        @if let Some(error) = &status.archive.last_error { p { "Last error: " (error) } }
+        @if status.archive.jobs.is_empty() {
+            p { (page.format_text(Label::NoJobs)) }
+        } @else {
+            (page.render_table([Label::Job, Label::StripesLeft], rows))
+        }
+        @if let Some(cause) = status.archive.last_error.clone() { p { (page.format_text(Detail::LastError { cause })) } }
     }
 }
 
-fn render_epochs(status: &ServerStatus) -> Markup {
+fn render_epochs(page: PageContext, status: &ServerStatus) -> Markup {
     let rows = status.epoch_history.iter().rev().take(MAX_EPOCH_ROWS).map(|start| {
         let epoch = u64::from(start.epoch);
         let is_forced = status.forced_recoveries.iter().any(|recovery| recovery.epoch == epoch);
-        let method = if is_forced { "forced recovery" } else { "election" };
-        (is_forced.then_some(Level::Warning), [epoch.to_string(), start.restore_point.0.to_string(), method.to_owned()])
+        let method = page.format_text(if is_forced { Label::ForcedRecovery } else { Label::Election });
+        (is_forced.then_some(Level::Warning), [epoch.to_string(), start.restore_point.0.to_string(), method])
     });
-    render_table(["Epoch", "Restore point", "Started by"], rows)
+    page.render_table([Label::Epoch, Label::RestorePoint, Label::StartedBy], rows)
 }
 
-fn render_devices(ServerSnapshot { overview, devices, .. }: &ServerSnapshot) -> Markup {
+fn render_devices(page: PageContext, ServerSnapshot { overview, devices, .. }: &ServerSnapshot) -> Markup {
     let rows = devices.iter().map(|device| {
         let (level, presence) = describe_presence(&overview.status, device);
-        let (duties, availability) =
-            (overview.list_duties(device).join(", "), format!("{:.0}%", 100.0 * device.availability));
-        (level, [device.name.clone(), presence, duties, availability, format_bytes(device.fragment_bytes)])
+        let duties = page.language.join_list(overview.list_duties(device).iter().map(|duty| page.format_text(duty)));
+        let (availability, size) =
+            (format!("{:.0}%", 100.0 * device.availability), page.language.format_size(device.fragment_bytes));
+        (level, [device.name.clone(), page.format_text(presence), duties, availability, size])
     });
     // A server without an epoch has neither statistics nor a manifest.
     if overview.status.prefetch.is_some() {
         let rows = rows.map(|(level, [name, presence, duties, ..])| (level, [name, presence, duties]));
-        return render_table(["Name", "Now", "Duties"], rows);
+        return page.render_table([Label::Name, Label::Now, Label::Duties], rows);
     }
-    render_table(["Name", "Now", "Duties", "Week", "Holds"], rows)
+    page.render_table([Label::Name, Label::Now, Label::Duties, Label::Week, Label::Holds], rows)
 }
 
-fn describe_presence(status: &ServerStatus, device: &HolderStatus) -> (Option<Level>, String) {
+fn describe_presence(status: &ServerStatus, device: &HolderStatus) -> (Option<Level>, Label) {
     if status.revoked_keys.contains(&device.key) {
-        (Some(Level::Critical), "revoked".to_owned())
+        (Some(Level::Critical), Label::Revoked)
     } else if device.is_online {
-        let older_release = device.release.as_ref().filter(|&release| *release != status.releases.server);
-        (None, older_release.map_or("online".to_owned(), |release| format!("online, release {release}")))
+        let older_release = device.release.clone().filter(|release| *release != status.releases.server);
+        (None, older_release.map_or(Label::Online, |release| Label::OnlineWithRelease { release }))
     } else {
-        let bound = match device.absence_bound {
-            AbsenceBound::Exact => "",
-            AbsenceBound::AtLeast => "at least ",
-            AbsenceBound::AtMost => "up to ",
+        let seconds = device.absent_seconds;
+        let absence = match device.absence_bound {
+            AbsenceBound::Exact => Label::Away { seconds },
+            AbsenceBound::AtLeast => Label::AwayAtLeast { seconds },
+            AbsenceBound::AtMost => Label::AwayAtMost { seconds },
         };
-        (device.is_lost.then_some(Level::Warning), format!("away {bound}{}", format_duration(device.absent_seconds)))
+        (device.is_lost.then_some(Level::Warning), absence)
     }
 }

@@ -212,21 +212,6 @@ pub struct NeededSleepers {
     pub wait_seconds: Option<u64>,
 }
 
-impl std::fmt::Display for NeededSleepers {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let people = if self.count == 1 { "person" } else { "people" };
-        write!(
-            formatter,
-            "A rebuild needs phones that are asleep: about {} more {people} must open the app",
-            self.count
-        )?;
-        match self.wait_seconds {
-            Some(seconds) => write!(formatter, ", or it waits up to {} min for them.", seconds.div_ceil(60).max(1)),
-            None => write!(formatter, "."),
-        }
-    }
-}
-
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ReadinessReport {
     pub verdict: Verdict,
@@ -269,7 +254,7 @@ impl ReadinessReport {
     }
 }
 
-/// An action that would make the site safer. `Display` gives it in plain words.
+/// An action that would make the site safer.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Advice {
@@ -306,48 +291,6 @@ pub enum Advice {
     },
     /// The server may have writes of another branch that the devices lack.
     AwaitSalvage,
-}
-
-const ERASURE_HINT: &str = "`pallas erase` frees the space of what is no longer needed.";
-
-impl std::fmt::Display for Advice {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        match self {
-            Self::BringDevices { names } => write!(formatter, "Bring back or switch on: {}.", names.join(", ")),
-            Self::ConnectDevices { count: 1 } => write!(formatter, "Connect 1 more device."),
-            Self::ConnectDevices { count } => write!(formatter, "Connect {count} more devices."),
-            Self::AddStableDevices { count: 1 } => write!(formatter, "Keep 1 more tablet on a charger, day and night."),
-            Self::AddStableDevices { count } => {
-                write!(formatter, "Keep {count} more tablets on chargers, day and night.")
-            }
-            Self::UpgradeSpares { names } => {
-                write!(formatter, "Upgrade these spares, which are too old to rebuild the site: {}.", names.join(", "))
-            }
-            Self::AwaitSalvage => write!(formatter, "Keep the old disk and the backup, and check again in a minute."),
-            Self::AwaitRepair => {
-                write!(
-                    formatter,
-                    "Leave the charging tablets on and give them free space: they lack part of the history."
-                )
-            }
-            Self::EndShortage(Shortage::Attachments) => {
-                write!(formatter, "The devices have no room for attachments and large values. {ERASURE_HINT}")
-            }
-            Self::EndShortage(Shortage::Records) => {
-                write!(formatter, "The devices are full, so new work waits on them. {ERASURE_HINT}")
-            }
-            Self::PlanStorage { days } => {
-                write!(formatter, "The devices will be full within {} days.", (days + 1).max(2))
-            }
-            Self::AddStorage { added_cap_bytes, device_count, cap_bytes, .. } => write!(
-                formatter,
-                "Add {device_count} devices with a storage cap of at least {} MB each, or give every device {} MB more: \
-                 raise its cap, and free that much on its disk.",
-                cap_bytes.div_ceil(1_000_000),
-                added_cap_bytes.div_ceil(1_000_000)
-            ),
-        }
-    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -10,7 +10,7 @@ use pallas_server::admin::AdminClient;
 use pallas_server_core::archive::status::{
     Advice, Coverage, DeferredStatus, DrillOutcome, DrillReport, ReadinessReport, Verdict,
 };
-use pallas_status::finding::Finding;
+use pallas_status::finding::{Detail, Finding};
 use pallas_status::keys::describe_key_problems;
 use pallas_status::server::describe_remaining_copy;
 use serde::Serialize;
@@ -128,8 +128,8 @@ fn print_readiness(
     println!("Stable devices {}", report.stable_device_count);
     let [stored, capacity] = [report.stored_bytes, report.capacity_bytes].map(|size| ByteSize(size).display().si());
     println!("Storage        {stored} of history; the devices offer {capacity}");
-    report.needed_sleepers.iter().for_each(|sleepers| println!("\n{sleepers}"));
-    report.advice.iter().for_each(|advice| println!("\n{advice}"));
+    report.needed_sleepers.into_iter().for_each(|sleepers| println!("\n{}", Detail::from(sleepers)));
+    report.advice.iter().for_each(|advice| println!("\n{}", Detail::from(advice)));
     if !refused_devices.is_empty() {
         println!("\nUpgrade these devices, which are too old to take part: {}.", refused_devices.join(", "));
     }

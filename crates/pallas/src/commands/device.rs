@@ -11,6 +11,7 @@ use pallas_device::{Credential, DataKey, Device, DeviceOptions};
 use tokio::net::TcpListener;
 
 use super::network_options::DeviceNetworkArguments;
+use super::staff_card::CatalogueArguments;
 use crate::device_api::{self, AccessArguments};
 use crate::shutdown::wait_for_shutdown_signal;
 
@@ -37,6 +38,8 @@ pub struct DeviceArguments {
     network: DeviceNetworkArguments,
     #[command(flatten)]
     access: AccessArguments,
+    #[command(flatten)]
+    catalogues: CatalogueArguments,
 }
 
 impl DeviceArguments {
@@ -56,6 +59,7 @@ impl DeviceArguments {
         };
         let device = Device::open(options).await?;
         let router = device_api::create_router(device.clone(), &self.data_dir, self.access)?;
+        let router = router.layer(axum::Extension(self.catalogues.load_valid_messages()));
         let listener = TcpListener::bind(self.http)
             .await
             .with_context(|| format!("cannot listen on TCP address {}; choose another with --http", self.http))?;

@@ -19,6 +19,7 @@ mod revoke;
 mod serve;
 mod site;
 mod site_settings;
+mod staff_card;
 mod status;
 mod upgrade;
 
@@ -32,9 +33,11 @@ pub enum Command {
     #[cfg(feature = "lab")]
     Demo,
     /// Run a server. With an empty or old disk, it first rebuilds the site from the devices
-    Serve(serve::ServeCommand),
+    Serve(Box<serve::ServeCommand>),
     /// Show whether work is being saved, and whether the site could rebuild
     Status(status::StatusArguments),
+    /// Write the staff card, which says what to do when the server has died, as a page to print
+    StaffCard(staff_card::StaffCardArguments),
     /// Load NDJSON, FHIR bulk or CSV files into a running server
     Import(import::ImportCommand),
     /// Check whether the site could rebuild now, and at its emptiest hour of the past week
@@ -106,6 +109,7 @@ impl Command {
             Self::Revoke(arguments) => arguments.run(),
             Self::Erase(arguments) => arguments.run(),
             Self::Status(arguments) => arguments.run(),
+            Self::StaffCard(arguments) => arguments.run(),
             Self::Completions { shell } => print_completions(shell),
         }
     }

@@ -14,6 +14,7 @@ use pallas_server_core::merge_policy::MergePolicy;
 use pallas_wire::identity::Role;
 
 use super::network_options::ServerNetworkArguments;
+use super::staff_card::CatalogueArguments;
 use crate::configuration::ConfigurationArguments;
 use crate::shutdown::wait_for_shutdown_signal;
 
@@ -48,6 +49,8 @@ pub struct ServeCommand {
     /// Show device names and presence to every HTTP client, and not only on this computer
     #[arg(long)]
     public_device_names: bool,
+    #[command(flatten)]
+    catalogues: CatalogueArguments,
     /// Send signed site reports to `pallas fleet collect` at this URL
     #[arg(long, value_name = "URL")]
     report_url: Option<reqwest::Url>,
@@ -105,6 +108,7 @@ impl ServeCommand {
             http_address: self.http,
             report_url: self.report_url,
             has_public_device_names: self.public_device_names,
+            catalogues: self.catalogues.load_valid_messages(),
             archive,
         };
         tokio::runtime::Runtime::new()?.block_on(async { run_server(options, wait_for_shutdown_signal()?).await })

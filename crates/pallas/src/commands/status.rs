@@ -7,13 +7,15 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use clap::Args;
 use pallas_net::{DataDirectory, files};
-use pallas_status::finding::Finding;
+use pallas_status::finding::{Finding, Label};
+use pallas_status::language::Language;
 use pallas_status::server::ServerOverview;
 use reqwest::{Client, StatusCode};
 use serde::Deserialize;
 use serde_json::{Map, Value};
 
 use super::serve::DEFAULT_HTTP_ADDRESS;
+use super::staff_card::LanguageArguments;
 use crate::device_api::TOKEN_FILE;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
@@ -32,6 +34,8 @@ pub struct StatusArguments {
     /// Print JSON
     #[arg(long)]
     json: bool,
+    #[command(flatten)]
+    language: LanguageArguments,
 }
 
 #[derive(Deserialize)]
@@ -48,6 +52,7 @@ enum NodeStatus {
 impl StatusArguments {
     #[tokio::main(flavor = "current_thread")]
     pub async fn run(self) -> anyhow::Result<()> {
+        let language = &self.language.load_language()?;
         let body = self.fetch_body("/v1/status").await?;
         if let Some(path) = &self.report {
             let report = self.fetch_body("/v1/report").await.context("only a server writes a --report")?;
@@ -66,12 +71,22 @@ impl StatusArguments {
             .context("the status is from another version of pallas; use --json")?
         {
             NodeStatus::Server(overview) => {
-                println!("Site {}, server {}", overview.site, overview.name);
-                print_status(&overview.findings, &overview.list_figures());
+                let (findings, figures) = (overview.list_coded_findings(), overview.list_figures(language));
+                print_status(
+                    language,
+                    Label::ServerTitle { site: overview.site, name: overview.name },
+                    findings,
+                    figures,
+                );
             }
             NodeStatus::Device { status, findings } => {
-                println!("Site {}, device {}", status.site, status.device);
-                print_status(&findings, &pallas_device::list_figures(&status));
+                let figures = pallas_device::list_figures(&status, language);
+                print_status(
+                    language,
+                    Label::DeviceTitle { site: status.site.to_string(), name: status.device.to_string() },
+                    findings,
+                    figures,
+                );
             }
         }
         Ok(())
@@ -103,8 +118,9 @@ impl StatusArguments {
     }
 }
 
-fn print_status(findings: &[Finding], figures: &[(&str, String)]) {
-    findings.iter().for_each(|finding| println!("\n{finding}"));
+fn print_status(language: &Language, title: Label, findings: Vec<Finding>, figures: Vec<(Label, String)>) {
+    println!("{}", language.format_text(title));
+    findings.into_iter().for_each(|finding| println!("\n{}", finding.translate(language)));
     println!();
-    figures.iter().for_each(|(label, value)| println!("{label:18} {value}"));
+    figures.iter().for_each(|(label, value)| println!("{:18} {value}", language.format_text(label)));
 }

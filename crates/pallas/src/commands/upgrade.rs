@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use clap::Args;
 use pallas_server::admin::AdminClient;
 use pallas_server_core::{AdministrationError, ServerState};
+use pallas_status::language::Language;
 use pallas_status::server::format_device_releases;
 use pallas_wire::quorum::GENESIS_VOTER_COUNT;
 
@@ -39,7 +40,10 @@ impl UpgradeArguments {
             }
         }
         println!("Older devices still write, read and hold fragments, but only those of release {release} can vote.");
-        println!("Upgrade the tablets that stay on site first. Connected: {}.", format_device_releases(&releases));
+        println!(
+            "Upgrade the tablets that stay on site first. Connected: {}.",
+            format_device_releases(&releases, Language::get_english())
+        );
         let device_count = releases.device_counts.get(release).copied().unwrap_or(0);
         anyhow::ensure!(device_count >= GENESIS_VOTER_COUNT, AdministrationError::TooFewUpgradedDevices(device_count));
         println!("The site has enough devices of release {release} for its voters.");

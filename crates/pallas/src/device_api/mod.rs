@@ -29,6 +29,7 @@ const OPENAPI_DESCRIPTION: &str = include_str!("../../../../docs/openapi.yaml");
 
 type ApiResult<T = axum::response::Response> = Result<T, ApiError>;
 
+/// The caller adds an `Extension<Catalogues>`.
 pub fn create_router(device: Device, data_directory: &Path, access: AccessArguments) -> anyhow::Result<Router> {
     let record_routes =
         get(reads::get_record).put(writes::write_record).patch(writes::write_record).delete(writes::write_record);
@@ -62,6 +63,7 @@ pub fn create_router(device: Device, data_directory: &Path, access: AccessArgume
         .route("/v1/host", post(host::update_host));
     let public_routes = Router::new()
         .route("/", get(findings::get_status_page))
+        .route("/card", get(pallas_server::get_staff_card))
         .route("/v1/openapi.yaml", get(OPENAPI_DESCRIPTION))
         .fallback(report_unknown_path);
     let authenticated_routes = authenticated_routes.method_not_allowed_fallback(report_unknown_method);

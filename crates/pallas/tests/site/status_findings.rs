@@ -1,4 +1,4 @@
-//! What the site's and the fleet's pages say about backups, missing reports, rebuilds and devices.
+//! What the site's and the fleet's pages say about backups, missing reports, rebuilds and devices, and in which language.
 
 use std::time::SystemTime;
 
@@ -69,4 +69,34 @@ fn a_standby_and_a_waiting_spare_list_their_devices_and_ask_for_others_only_afte
     });
     spare.wait_for_page_text("Devices (2 of 2)");
     assert!(spare.get_text("/").contains("<td>device-1</td><td>online</td>"));
+}
+
+#[test]
+fn pages_findings_and_the_staff_card_are_in_the_requested_language() {
+    let directory = tempfile::tempdir().unwrap();
+    std::fs::write(directory.path().join("sw.ftl"), "saving = <b>Kazi inahifadhiwa.\nready = {").unwrap();
+    let option = format!("--catalogue-dir {}", directory.path().display());
+    let (site, primary, devices) = Site::start_with_arguments(7, &option, &option);
+    for node in [&primary, &devices[0]] {
+        for (path, preferences, expected) in [
+            ("/", "de, es-MX;q=0.8, en;q=0.5", "El trabajo se está guardando."),
+            ("/?lang=fr", "es", "Le travail est enregistré."),
+            ("/?lang=de&other=1", "ar", r#"<html lang="ar" dir="rtl">"#),
+            ("/?lang=sw", "", "&lt;b&gt;Kazi inahifadhiwa."),
+            ("/card", "fr", "par un modèle"),
+        ] {
+            let request = || node.build_request("GET", path).header("accept-language", preferences);
+            wait_until(expected, || request().send().unwrap().text().unwrap().contains(expected));
+        }
+    }
+    let findings = devices[0].send_get("/v1/status/findings?lang=es").1;
+    assert_eq!([&findings[0]["code"], &findings[0]["headline"]], ["saving", "El trabajo se está guardando."]);
+    assert!(site.run_command("status --data-dir primary --lang FR").contains("Appareils connectés"));
+
+    let write_card = format!("staff-card --output card.html --lang sw {option}");
+    site.assert_command_fails("staff-card --output card.html --lang sw", "choose one of en, fr, es, ar");
+    site.assert_command_fails(&write_card, "lines [2]");
+    std::fs::write(directory.path().join("sw.ftl"), "saving = Kazi inahifadhiwa.").unwrap();
+    site.run_command(&write_card);
+    assert!(std::fs::read_to_string(site.get_path("card.html")).unwrap().contains("Kazi inahifadhiwa."));
 }

@@ -111,6 +111,7 @@ fn spare_that_is_too_old_for_the_history_says_so_and_claims_no_epoch() {
             http_address: server.http_address,
             report_url: None,
             has_public_device_names: false,
+            catalogues: Default::default(),
             seed: None,
             offsite: None,
             backup_directory: None,

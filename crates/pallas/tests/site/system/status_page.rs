@@ -17,7 +17,8 @@ fn assert_self_contained_and_fits_screen(browser: &Browser) {
                   performance.getEntriesByType('resource').length]";
     assert_eq!(browser.evaluate_expression(counts), json!([SCREEN_WIDTH, 0, 0]));
     let hidden_cells = format!(
-        "[...document.querySelectorAll('td')].filter(cell => cell.getBoundingClientRect().right > {SCREEN_WIDTH}).length"
+        "[...document.querySelectorAll('td')].filter(cell => cell.getBoundingClientRect().left < 0 \
+         || cell.getBoundingClientRect().right > {SCREEN_WIDTH}).length"
     );
     assert_eq!(browser.evaluate_expression(&hidden_cells), 0);
 }
@@ -77,4 +78,54 @@ fn pages_fit_a_phone_and_guide_staff_through_a_rebuild() {
     browser.open_url(&format!("file://{}", site.get_path("fleet.html").display()));
     browser.wait_for_text("spare");
     assert_self_contained_and_fits_screen(&browser);
+}
+
+/// Each entry has a tag, and the headlines of a working site and of a spare that lacks devices.
+const LANGUAGES: [[&str; 3]; 4] = [
+    ["en", "Work is being saved.", "The server needs"],
+    ["fr", "Le travail est enregistré.", "Il manque"],
+    ["es", "El trabajo se está guardando.", "El servidor necesita"],
+    ["ar", "يجري حفظ العمل.", "يحتاج الخادم إلى"],
+];
+
+/// Set `PALLAS_SCREENSHOT_DIRECTORY` to save an image of each page.
+#[test]
+#[ignore = "needs chromium and chromedriver"]
+fn pages_and_the_staff_card_fit_a_phone_in_each_language() {
+    let (mut site, mut primary, mut devices) = Site::start(9);
+    devices[0].save_write("PUT", "patients/1", &json!({"name": "Ana"}));
+    primary.wait_until_sealed();
+    devices[8].kill();
+    let browser = Browser::start(&mut site);
+    let check_page = |name: &str, tag: &str, expected_text: &str| {
+        browser.wait_for_text(expected_text);
+        assert_self_contained_and_fits_screen(&browser);
+        let language =
+            browser.evaluate_expression("[document.documentElement.lang, getComputedStyle(document.body).direction]");
+        assert_eq!(language, json!([tag, if tag == "ar" { "rtl" } else { "ltr" }]));
+        if let Some(directory) = std::env::var_os("PALLAS_SCREENSHOT_DIRECTORY") {
+            let path = std::path::Path::new(&directory).join(format!("{name}-{tag}.png"));
+            std::fs::write(path, browser.take_screenshot()).unwrap();
+        }
+    };
+    for [tag, saving, _] in LANGUAGES {
+        let preferences = json!({"userAgent": "phone", "acceptLanguage": format!("de,{tag}")});
+        browser.execute_devtools_command("Emulation.setUserAgentOverride", &preferences);
+        for node in [&primary, &devices[0]] {
+            open_page(&browser, node);
+            check_page(&node.name, tag, saving);
+        }
+        browser.open_url(browser.evaluate_expression("document.querySelector('main a').href").as_str().unwrap());
+        check_page("card", tag, saving);
+    }
+
+    primary.kill();
+    devices[2..].iter_mut().for_each(Node::kill);
+    let _spare = site.start_spare("spare");
+    open_page(&browser, &devices[0]);
+    for [tag, _, devices_needed] in LANGUAGES {
+        let link = browser.evaluate_expression(&format!("document.querySelector('nav [lang={tag}]').href"));
+        browser.open_url(link.as_str().unwrap());
+        check_page("outage", tag, devices_needed);
+    }
 }
