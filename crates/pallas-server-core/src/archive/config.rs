@@ -63,6 +63,8 @@ pub struct ArchiveConfig {
     pub max_digested_bytes: u64,
     /// The limit on the stripes that one step of a rekey replaces, and so on the work that a death wastes.
     pub max_rekey_step_bytes: u64,
+    /// From level 5, a merge of more stored bytes proceeds by key range, in steps of this size or a sixteenth of it all.
+    pub merge_step_bytes: u64,
     /// With more attachments than this, scans and evaluations of readiness read them in slices, between which writes proceed.
     pub slice_stripe_count: usize,
 }
@@ -96,6 +98,7 @@ impl Default for ArchiveConfig {
             max_range_bytes: 32 << 10,
             max_page_stripes: 256,
             max_rekey_step_bytes: 64 << 20,
+            merge_step_bytes: 64 << 20,
             max_digested_bytes: 128 << 20,
             slice_stripe_count: 1_024,
         }

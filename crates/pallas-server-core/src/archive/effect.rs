@@ -122,6 +122,15 @@ pub enum Work {
         positions: RangeInclusive<WritePosition>,
         max_block_bytes: u64,
     },
+    /// Runs one step of the merge of these sealed segments. Gives [`WorkOutput::Built`]: one segment that has their
+    /// entries, and reuses their stripes but for about `max_bytes`. From format level 5.
+    MergeKeyRange {
+        positions: RangeInclusive<WritePosition>,
+        max_bytes: u64,
+        max_block_bytes: u64,
+    },
+    /// Gives [`WorkOutput::Unmerged`].
+    FindUnmergedSegment,
     /// Compares the markers after position `after` with the record store. Gives [`WorkOutput::Surveyed`].
     SurveyErasures {
         after: WritePosition,
@@ -236,6 +245,8 @@ pub enum WorkOutput {
     Digested(Vec<Result<HolderDigests, Hash>>),
     Surveyed(Box<ErasureSurvey>),
     Filtered(Vec<Hash>),
+    /// The oldest segment that needs another [`Work::MergeKeyRange`].
+    Unmerged(Option<RangeInclusive<WritePosition>>),
     Writes(Vec<SalvagedWrite>),
     Planned {
         replay: Box<Replay>,

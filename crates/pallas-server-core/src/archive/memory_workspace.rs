@@ -93,6 +93,7 @@ pub struct MemoryWorkspace<Entry> {
     ingested: BTreeMap<Hash, Vec<Entry>>,
     /// The last position of each installed block.
     block_ends: BTreeSet<u64>,
+    listings: Vec<SegmentListing>,
 }
 
 impl<Entry> MemoryWorkspace<Entry> {
@@ -109,6 +110,7 @@ impl<Entry> MemoryWorkspace<Entry> {
             installed_stripes: BTreeSet::new(),
             ingested: BTreeMap::new(),
             block_ends: BTreeSet::new(),
+            listings: Vec::new(),
         }
     }
 
@@ -152,8 +154,7 @@ impl<Entry: MemoryEntry> WorkspaceIo for MemoryWorkspace<Entry> {
     }
 
     fn ingest_stripe(&mut self, hash: Hash, stripe: &[u8]) -> WorkResult<()> {
-        let encoded = decompress(&self.decrypt_stripe(stripe)?, MAX_BLOCK_BYTES).map_err(WorkError::from_cause)?;
-        let (_first_position, entries): (u64, _) = postcard::from_bytes(&encoded).map_err(WorkError::from_cause)?;
+        let ((_first_position, entries), _) = self.decode_block(stripe)?;
         self.ingested.insert(hash, entries);
         Ok(())
     }
@@ -181,7 +182,7 @@ impl<Entry: MemoryEntry> WorkspaceIo for MemoryWorkspace<Entry> {
             return Err(WorkError::Damaged(hash));
         }
         self.installed_stripes = hashes.copied().collect();
-        self.block_ends = block_ends;
+        (self.block_ends, self.listings) = (block_ends, listings.to_vec());
         self.log.splice(..sealed.len().min(self.log.len()), sealed);
         Ok(())
     }
@@ -206,6 +207,43 @@ impl<Entry: MemoryEntry> WorkspaceIo for MemoryWorkspace<Entry> {
             block_bytes += entry_bytes;
         }
         self.write_blocks(blocks)
+    }
+
+    /// A block counts as merged if the last position of its segment follows its entries.
+    fn merge_key_range(&mut self, positions: RangeInclusive<WritePosition>, max_bytes: u64, _: u64) -> WorkResult {
+        let inputs = self.listings.iter().filter(|listing| positions.contains(&listing.last_position));
+        let hashes = Vec::from_iter(inputs.flat_map(|listing| listing.stripes.clone()));
+        let (mut blocks, mut attachments, mut raw_bytes, mut new_bytes) = (Vec::new(), Vec::new(), 0, 0);
+        for hash in hashes {
+            let mut content = describe_stripe(&self.read_stripe(hash).ok_or(WorkError::Damaged(hash))?);
+            let (block, merged_position) = self.read_block(hash)?;
+            if block.1.is_empty() {
+                attachments.push(content);
+                continue;
+            }
+            raw_bytes += postcard::to_stdvec(&block).map_err(WorkError::from_cause)?.len() as u64;
+            if merged_position != Some(*positions.end()) && new_bytes <= max_bytes {
+                let encoded = postcard::to_stdvec(&(block, positions.end())).map_err(WorkError::from_cause)?;
+                content = self.add_stripe(compress(&encoded))?;
+                new_bytes += u64::from(content.size);
+            }
+            blocks.push(content);
+        }
+        Ok(WorkOutput::Built {
+            attachment_count: attachments.len(),
+            raw_bytes,
+            stripes: [blocks, attachments].concat(),
+        })
+    }
+
+    fn find_unmerged_segment(&self) -> Option<RangeInclusive<WritePosition>> {
+        self.listings.iter().find_map(|listing| {
+            let blocks = listing.stripes.iter().filter_map(|&hash| self.read_block(hash).ok());
+            let mut blocks = blocks.filter(|((_, entries), _)| !entries.is_empty());
+            let ((first_position, _), merged_position) = blocks.next()?;
+            (merged_position.is_some() && blocks.any(|(_, other)| other != merged_position))
+                .then_some(WritePosition(first_position)..=listing.last_position)
+        })
     }
 
     fn write_content(&mut self, salt: [u8; 16], chunks: Vec<ContentChunk>) -> WorkResult<StripeContent> {
@@ -267,6 +305,18 @@ impl<Entry: MemoryEntry> MemoryWorkspace<Entry> {
         let entries =
             self.log.get(first as usize - 1..last as usize).map(|entries| Entry::remove_values(entries, erased));
         entries.ok_or_else(|| WorkError::Failed(format!("the log lacks positions {first} to {last}")))
+    }
+
+    /// Also returns the last position of the segment for which a merge by key range has encoded the block.
+    fn read_block(&self, hash: Hash) -> WorkResult<(Block<Entry>, Option<WritePosition>)> {
+        let stripe = self.read_stripe(hash).and_then(|stripe| verify_stripe(hash, stripe));
+        self.decode_block(&stripe.ok_or(WorkError::Damaged(hash))?)
+    }
+
+    fn decode_block(&self, stripe: &[u8]) -> WorkResult<(Block<Entry>, Option<WritePosition>)> {
+        let encoded = decompress(&self.decrypt_stripe(stripe)?, MAX_BLOCK_BYTES).map_err(WorkError::from_cause)?;
+        let (block, remainder) = postcard::take_from_bytes(&encoded).map_err(WorkError::from_cause)?;
+        Ok((block, postcard::from_bytes(remainder).ok()))
     }
 
     fn write_blocks(&mut self, blocks: Vec<Block<Entry>>) -> WorkResult {

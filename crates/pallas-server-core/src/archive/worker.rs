@@ -41,6 +41,14 @@ pub trait WorkspaceIo {
     fn install_segments(&mut self, listings: &[SegmentListing]) -> WorkResult<()>;
     /// Returns [`WorkOutput::Built`].
     fn build_segment(&mut self, positions: RangeInclusive<WritePosition>, max_block_bytes: u64) -> WorkResult;
+    /// See [`Work::MergeKeyRange`].
+    fn merge_key_range(
+        &mut self,
+        positions: RangeInclusive<WritePosition>,
+        max_bytes: u64,
+        max_block_bytes: u64,
+    ) -> WorkResult;
+    fn find_unmerged_segment(&self) -> Option<RangeInclusive<WritePosition>>;
     /// See [`Work::BuildContent`].
     fn write_content(&mut self, salt: [u8; 16], chunks: Vec<ContentChunk>) -> WorkResult<StripeContent>;
     fn decode_content(&self, stripe: &[u8]) -> WorkResult<Vec<ContentChunk>>;
@@ -79,6 +87,10 @@ pub fn run_work(io: &mut impl WorkspaceIo, keyring: &Keyring, work: Work) -> Wor
             run_work(io, keyring, Work::InstallSegments(listings))
         }
         Work::BuildSegment { positions, max_block_bytes } => io.build_segment(positions, max_block_bytes),
+        Work::MergeKeyRange { positions, max_bytes, max_block_bytes } => {
+            io.merge_key_range(positions, max_bytes, max_block_bytes)
+        }
+        Work::FindUnmergedSegment => Ok(WorkOutput::Unmerged(io.find_unmerged_segment())),
         Work::SurveyErasures { after, seed } => Ok(WorkOutput::Surveyed(io.survey_erasures(after, seed)?.into())),
         Work::RewriteSegment { positions, values, max_bytes } => io.rewrite_segment(positions, &values, max_bytes),
         Work::FilterStripesByKey { key_id, mut hashes } => {

@@ -118,7 +118,7 @@ impl ArchiveExecutor {
             _ if work.is_ordered() => Some(&self.0.ordered_pool),
             // A thread of its own, so that a seal never queues behind a merge.
             Work::BuildSegment { .. } | Work::RewriteSegment { .. } | Work::SurveyErasures { .. } => None,
-            Work::ReencryptSegment(_) | Work::FilterStripesByKey { .. } => None,
+            Work::MergeKeyRange { .. } | Work::ReencryptSegment(_) | Work::FilterStripesByKey { .. } => None,
             Work::IngestStripe(_) => Some(&self.0.ingest_pool),
             _ => Some(&self.0.coding_pool),
         };

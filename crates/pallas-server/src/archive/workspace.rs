@@ -119,6 +119,14 @@ impl WorkspaceIo for DiskWorkspace {
         self.write_segment(|sink| self.store.build_bounded_segment(positions, max_block_bytes, sink))
     }
 
+    fn merge_key_range(&mut self, positions: PositionRange, max_bytes: u64, max_block_bytes: u64) -> WorkResult {
+        self.write_segment(|sink| self.store.merge_key_range(positions, max_bytes, max_block_bytes, sink))
+    }
+
+    fn find_unmerged_segment(&self) -> Option<PositionRange> {
+        self.store.find_unmerged_segment()
+    }
+
     fn write_content(&mut self, salt: [u8; 16], chunks: Vec<ContentChunk>) -> WorkResult<StripeContent> {
         let (hash, stripe) = self.store.encode_content(salt, chunks)?;
         self.files.write_file(FileId::Stripe(hash), &stripe)?;

@@ -18,7 +18,7 @@ use pallas_wire::collection::CHUNK_COLLECTION;
 use parking_lot::Mutex;
 
 use super::PositionRange;
-use super::block::{Block, is_entry_before};
+use super::block::{Block, DECODED_SIZE_DIVISOR, is_entry_before};
 use super::content::list_packs;
 use super::dictionary::{DictionaryPart, write_dictionary};
 use super::error::Result;
@@ -26,9 +26,11 @@ use super::external_value::{ExternalValue, may_have_external_value, select_exter
 use super::file_name::{FileKind, FileName};
 use super::files::FileSet;
 use super::indexer::SegmentIndexer;
+use super::ingest::{Ingester, MIN_COMPACT_SEGMENT_BYTES};
 use super::layer::Layer;
 use super::rows::{Rows, merge_rows};
 use super::segment::Segment;
+use super::shared::SharedState;
 use super::snapshots::{MAX_SNAPSHOT_BYTES, SnapshotCollector};
 use super::stripe::{BlockMetadata, Snapshot, StripeSink, encode_block_stripe};
 use super::view::View;
@@ -63,8 +65,9 @@ pub struct BuiltStripe {
 
 pub(super) struct SegmentBuilder<'a> {
     pub files: &'a FileSet,
+    pub ingester: &'a Ingester,
     pub view: &'a View,
-    positions: &'a PositionRange,
+    pub positions: &'a PositionRange,
     /// Removed besides the values that the markers within `positions` erase.
     pub erased_values: &'a ErasedValues,
     pub inputs: Vec<&'a Segment>,
@@ -73,13 +76,15 @@ pub(super) struct SegmentBuilder<'a> {
     packs: HashSet<Hash>,
     /// Those of them that have one of `erased_values`. Their other chunks move to new packs.
     pub outdated_packs: HashSet<Hash>,
-    priority: Priority,
+    pub priority: Priority,
+    /// Whether the new blocks get the compact form, because the disk has no space to decode a segment of this size.
+    is_compact: bool,
     limiter: EncoderLimiter,
 }
 
 impl<'a> SegmentBuilder<'a> {
     pub fn new(
-        files: &'a FileSet,
+        SharedState { files, ingester, .. }: &'a SharedState,
         view: &'a View,
         positions: &'a PositionRange,
         erased_values: &'a ErasedValues,
@@ -92,9 +97,20 @@ impl<'a> SegmentBuilder<'a> {
         let erased = erased_values.iter().filter_map(|(_, position)| input_values.get(position));
         let outdated_packs =
             erased.map(|value| value.reference.stripe_hash).filter(|hash| packs.contains(hash)).collect();
-        let priority = if view.tail.overlaps_positions(positions) { Priority::Normal } else { Priority::Background };
+        let blocks = || inputs.iter().flat_map(|segment| segment.list_blocks());
+        let priority = match view.tail.overlaps_positions(positions) {
+            true => Priority::Normal,
+            false if blocks().any(|block| block.file.name.kind == FileKind::Staged) => Priority::Background,
+            false => Priority::Merge,
+        };
+        let raw_bytes: u64 = blocks().map(|block| block.summary.raw_bytes).sum();
+        let is_compact = raw_bytes >= MIN_COMPACT_SEGMENT_BYTES
+            && blocks().any(|block| block.file.name.kind != FileKind::Block)
+            && files.check_free_space(2 * raw_bytes / DECODED_SIZE_DIVISOR).is_err();
         Self {
             files,
+            ingester,
+            is_compact,
             view,
             positions,
             erased_values,
@@ -109,8 +125,7 @@ impl<'a> SegmentBuilder<'a> {
 
     pub fn build_segment(&self, max_block_bytes: u64, sink: StripeSink<'_>) -> Result<(Arc<Segment>, BuiltSegment)> {
         let Self { files, view, priority, .. } = *self;
-        // A merge that filled the disk would stop live writes.
-        files.check_free_space(self.list_input_blocks().map(Block::estimate_copy_size).sum())?;
+        self.check_free_space(self.list_input_blocks())?;
 
         let input_stripes = self.list_input_stripes();
         let sink = &|hash, stripe| if input_stripes.contains(&hash) { Ok(()) } else { sink(hash, stripe) };
@@ -120,12 +135,11 @@ impl<'a> SegmentBuilder<'a> {
             tracing::info!(raw_bytes, "building a large segment");
         }
         let (dictionary, dictionary_parts) = match self.train_dictionary(raw_bytes)? {
-            Some(encoded) => (Dictionary::decode(&encoded)?, write_dictionary(files, &encoded, sink)?),
+            Some(encoded) => (Arc::new(Dictionary::decode(&encoded)?), write_dictionary(files, &encoded, sink)?),
             None => Default::default(),
         };
-        let snapshot_collector = Some(SnapshotCollector::new(view, *self.positions.start()));
-        let contents =
-            BlockSplitter { entries: self.scan_entries(true).peekable(), snapshot_collector, max_block_bytes };
+        let collector = SnapshotCollector::new(view, *self.positions.start());
+        let contents = split_blocks(self.scan_entries(true), collector, max_block_bytes);
         let placed = self.adopt_placed_content()?;
         let outputs = map_in_parallel(contents, priority, |content| {
             self.build_block(content, raw_bytes, &dictionary, &placed, sink)
@@ -133,23 +147,53 @@ impl<'a> SegmentBuilder<'a> {
         drop(dictionary);
 
         let (blocks, values): (Vec<_>, Vec<_>) = outputs.into_iter().unzip();
-        let (segment, description) = self.assemble_segment(blocks, dictionary_parts, values.concat())?;
+        let (segment, description) =
+            self.finish_segment(self.join_blocks(blocks, dictionary_parts, values.concat())?)?;
         if is_logged {
             tracing::info!(stripe_count = description.stripes.len(), "built a large segment");
         }
         Ok((segment, description))
     }
 
-    pub fn assemble_segment(
+    /// Fails if the disk lacks the space to replace `blocks`. A merge that filled it would stop live writes.
+    pub fn check_free_space<'b>(&self, blocks: impl Iterator<Item = &'b Block>) -> Result<()> {
+        let estimate_size = |block: &Block| match block.file.name.kind {
+            FileKind::CompactBlock if self.is_compact => 2 * block.file.read_size(),
+            _ => block.estimate_copy_size(),
+        };
+        self.files.check_free_space(blocks.map(estimate_size).sum())
+    }
+
+    /// Returns the blocks and external values of `outputs`, and those of the inputs that are not among `replaced`.
+    pub fn add_other_blocks(
+        &self,
+        mut outputs: Vec<(Block, Vec<ExternalValue>)>,
+        replaced: &[&Block],
+    ) -> Result<(Vec<Block>, Vec<ExternalValue>)> {
+        let replaced_ids: HashSet<Hash> = replaced.iter().map(|block| block.file.name.id).collect();
+        for block in self.list_input_blocks().filter(|block| !replaced_ids.contains(&block.file.name.id)) {
+            let references = block.read_value_references()?.into_iter();
+            let values = references.filter_map(|reference| self.input_values.get(&reference.position).copied());
+            outputs.push((self.ingester.open_block(self.files, block.file.name.id)?, values.cloned().collect()));
+        }
+        let (blocks, values): (Vec<_>, Vec<_>) = outputs.into_iter().unzip();
+        Ok((blocks, values.concat()))
+    }
+
+    pub fn join_blocks(
         &self,
         blocks: Vec<Block>,
         dictionary_parts: Vec<DictionaryPart>,
         values: Vec<ExternalValue>,
-    ) -> Result<(Arc<Segment>, BuiltSegment)> {
-        let (Self { files, view, priority, .. }, input_stripes) = (self, self.list_input_stripes());
+    ) -> Result<Segment> {
         let has_gaps = self.inputs.iter().any(|segment| segment.has_gaps);
-        let segment = Arc::new(Segment::assemble(self.positions.clone(), has_gaps, blocks, dictionary_parts, values)?);
-        let mut view = View::clone(view);
+        Segment::assemble(self.positions.clone(), has_gaps, blocks, dictionary_parts, values)
+    }
+
+    /// Builds the indexes that `segment` lacks, and describes it.
+    pub fn finish_segment(&self, segment: Segment) -> Result<(Arc<Segment>, BuiltSegment)> {
+        let (Self { files, view, priority, .. }, input_stripes) = (self, self.list_input_stripes());
+        let (segment, mut view) = (Arc::new(segment), View::clone(view));
         // The staged blocks are deleted by now, so the indexer reads the result in their place.
         if let [sealed @ .., last] = &view.segments[..]
             && last.list_blocks().any(|block| block.file.name.kind == FileKind::Staged)
@@ -169,7 +213,7 @@ impl<'a> SegmentBuilder<'a> {
         self.inputs.iter().flat_map(|segment| list_stripes(segment)).map(|stripe| stripe.hash).collect()
     }
 
-    fn list_input_blocks(&self) -> impl Iterator<Item = &'a Block> {
+    pub fn list_input_blocks(&self) -> impl Iterator<Item = &'a Block> {
         self.inputs.iter().flat_map(|segment| segment.list_blocks())
     }
 
@@ -222,18 +266,29 @@ impl<'a> SegmentBuilder<'a> {
             self.find_missing_value(&entry).is_some_and(|value| self.packs.contains(&value.reference.stripe_hash));
         let is_erased = !is_packed
             && self.view.erasures.is_erased_by(&entry.key, entry.position, *self.positions.end())
-            || self.find_missing_value(&entry).is_some_and(ExternalValue::is_erased)
             || !self.erased_values.is_empty() && self.erased_values.contains(&(entry.key.clone(), entry.position));
-        self.positions.contains(&entry.position).then(|| if is_erased { remove_value(entry) } else { entry })
+        self.positions
+            .contains(&entry.position)
+            .then(|| if is_erased { remove_value(entry) } else { self.remove_erased_chunk(entry) })
     }
 
-    /// Yields the new segment's entries in order of key and position. Only opaque external values are left empty.
+    /// Returns `entry` as a `delete` if an erasure has removed the stripe of its value.
+    pub fn remove_erased_chunk(&self, entry: LogEntry) -> LogEntry {
+        if self.find_missing_value(&entry).is_some_and(ExternalValue::is_erased) { remove_value(entry) } else { entry }
+    }
+
+    /// Yields the new segment's entries in order of key and position.
     fn scan_entries(&self, is_last_scan: bool) -> Rows<'_, LogEntry> {
         let runs = self.inputs.iter().flat_map(|segment| segment.list_runs());
         let runs = runs.map(|blocks| scan_blocks(self.files, blocks, is_last_scan));
         let tail = Some(&self.view.tail).filter(|tail| tail.overlaps_positions(self.positions));
         let entries = merge_rows(runs.chain(tail.map(|tail| tail.scan_in_key_order())), is_entry_before);
-        Box::new(entries.filter_map_ok(|entry| self.filter_entry(entry)).fuse().map(|entry| {
+        self.load_values(Box::new(entries.filter_map_ok(|entry| self.filter_entry(entry))))
+    }
+
+    /// Completes `entries` of the inputs. Only opaque external values are left empty.
+    pub fn load_values<'b>(&'b self, entries: Rows<'b, LogEntry>) -> Rows<'b, LogEntry> {
+        Box::new(entries.fuse().map(|entry| {
             let entry = entry?;
             match self.find_missing_value(&entry).filter(|value| !value.is_opaque()) {
                 Some(external) => Ok(LogEntry { value: external.read_value(&entry.key)?, ..entry }),
@@ -250,7 +305,7 @@ impl<'a> SegmentBuilder<'a> {
         &self,
         BlockContent { mut entries, snapshots }: BlockContent,
         segment_raw_bytes: u64,
-        dictionary: &Dictionary,
+        dictionary: &Arc<Dictionary>,
         placed: &HashMap<WritePosition, ExternalValue>,
         sink: StripeSink<'_>,
     ) -> Result<(Block, Vec<ExternalValue>)> {
@@ -264,8 +319,11 @@ impl<'a> SegmentBuilder<'a> {
         };
         let encode = || encode_block_stripe(&self.files.keyring, dictionary, &entries, &metadata);
         let (id, stripe) = self.limiter.run_encoder(&entries, encode)?;
-        let name = FileName { kind: FileKind::Block, id };
-        let block = Block::create(self.files, name, &entries, &metadata, stripe.len() as u64)?;
+        let (name, stripe_size) = (FileName { kind: FileKind::Block, id }, stripe.len() as u64);
+        let block = match self.is_compact {
+            true => self.ingester.create_compact_block(self.files, &stripe, dictionary)?,
+            false => Block::create(self.files, name, &entries, &metadata, stripe_size, dictionary.get_hash())?,
+        };
         sink(id, stripe)?;
         Ok((block, values))
     }
@@ -362,7 +420,15 @@ impl SizeBound {
     }
 }
 
-/// Groups sorted entries into blocks.
+/// Groups sorted `entries` into blocks with their snapshots.
+pub(super) fn split_blocks<'a>(
+    entries: Rows<'a, LogEntry>,
+    collector: SnapshotCollector<'a>,
+    max_block_bytes: u64,
+) -> impl Iterator<Item = Result<BlockContent>> {
+    BlockSplitter { entries: entries.peekable(), snapshot_collector: Some(collector), max_block_bytes }
+}
+
 struct BlockSplitter<'a> {
     entries: Peekable<Rows<'a, LogEntry>>,
     snapshot_collector: Option<SnapshotCollector<'a>>,

@@ -30,6 +30,7 @@ impl Row for IndexCursor {
     }
 }
 
+#[derive(Clone)]
 pub(super) struct IndexRun {
     pub file: Arc<PageFile>,
     table: Table<IndexCursor>,

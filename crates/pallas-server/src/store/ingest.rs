@@ -24,7 +24,7 @@ use super::stripe::{BlockMetadata, StripePayload, decrypt_payload};
 use super::workers::{Priority, map_in_parallel};
 
 /// Smaller segments are always decoded. That takes seconds, and they hold the records that most writes and reads touch.
-const MIN_COMPACT_SEGMENT_BYTES: u64 = if cfg!(test) { 1 << 20 } else { 384 << 20 };
+pub(super) const MIN_COMPACT_SEGMENT_BYTES: u64 = if cfg!(test) { 1 << 20 } else { 384 << 20 };
 
 /// The local form that a block with sections gets.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -99,6 +99,24 @@ impl Ingester {
         open_form(FileKind::Block).or_else(|_| open_form(FileKind::CompactBlock))
     }
 
+    /// Returns the dictionary with `hash`, or `None` while a part has no file. Other calls do not wait for its decoding.
+    pub fn load_dictionary(&self, files: &FileSet, hash: Hash) -> Result<Option<Arc<Dictionary>>> {
+        let known = self.state.lock().dictionaries.get(&hash).cloned();
+        if known.is_some() { Ok(known) } else { Ok(read_dictionary(files, hash)?.map(Arc::new)) }
+    }
+
+    /// Writes and opens the compact form of a `stripe` that this server has encoded with `dictionary`, if it has one.
+    pub fn create_compact_block(&self, files: &FileSet, stripe: &[u8], dictionary: &Arc<Dictionary>) -> Result<Block> {
+        if let Some(hash) = dictionary.get_hash() {
+            self.state.lock().dictionaries.entry(hash).or_insert_with(|| dictionary.clone());
+        }
+        self.ingest_stripe(files, stripe, BlockForm::Compact)?;
+        let id = Hash::compute(stripe);
+        // Its builder indexes it.
+        self.new_blocks.lock().retain(|&other| other != id);
+        self.open_block(files, id)
+    }
+
     /// Returns the hashes of the blocks that were ingested since the last call.
     pub fn take_new_blocks(&self) -> Vec<Hash> {
         std::mem::take(&mut self.new_blocks.lock())
@@ -164,10 +182,10 @@ impl Ingester {
             self.state.lock().last_compact_blocks.insert(dictionary_hash, name);
         } else {
             let mut writer = BlockWriter::new(files, FileName { kind: FileKind::Block, id });
-            let empty_dictionary = Dictionary::default();
+            let (empty_dictionary, dictionary_hash) = (Dictionary::default(), dictionary.map(|(hash, _)| hash));
             let dictionary = dictionary.map_or(&empty_dictionary, |(_, dictionary)| dictionary);
             dictionary.visit_entries(block, &mut |entry| writer.push_entry(&entry))?;
-            writer.finish(metadata, stripe_size, None)?;
+            writer.finish(metadata, stripe_size, dictionary_hash)?;
         }
         self.new_blocks.lock().push(id);
         Ok(())

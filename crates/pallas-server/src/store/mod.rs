@@ -27,6 +27,7 @@ mod page;
 mod page_file;
 mod page_writer;
 mod query;
+mod range_merge;
 mod reencryption;
 mod rewriter;
 mod rows;

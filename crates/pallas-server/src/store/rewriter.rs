@@ -2,24 +2,24 @@
 //!
 //! If the dictionary has text that only erased values have, the segment gets a second dictionary and its blocks move to
 //! that one, in as many steps as the space requires. The blocks with the values move last, so a survey finds work until
-//! the old dictionary is gone.
+//! the old dictionary is gone. An unfinished merge by key range is finished first.
 
-use std::collections::HashSet;
 use std::sync::Arc;
 
 use itertools::Itertools;
-use pallas_codec::block::{Dictionary, PhraseSet, read_dictionary_hash};
+use pallas_codec::block::{Dictionary, PhraseSet};
 use pallas_codec::hash::Hash;
+use pallas_server_core::erasure::ErasedValues;
 use parking_lot::Mutex;
 
 use super::block::Block;
 use super::builder::{BlockContent, BuiltSegment, SegmentBuilder};
-use super::dictionary::{read_dictionary, write_dictionary};
+use super::dictionary::write_dictionary;
 use super::error::Result;
 use super::external_value::ExternalValue;
 use super::segment::Segment;
 use super::shared::SharedState;
-use super::stripe::{StripePayload, StripeSink, decrypt_payload};
+use super::stripe::StripeSink;
 use super::workers::{Priority, map_in_parallel};
 
 pub(super) struct SegmentRewriter<'a> {
@@ -34,18 +34,27 @@ impl<'a> SegmentRewriter<'a> {
     pub fn rewrite_segment(&self, max_bytes: u64, sink: StripeSink<'_>) -> Result<(Arc<Segment>, BuiltSegment)> {
         let Self { builder, segment, .. } = *self;
         if segment.list_runs().count() > 1 {
-            return builder.build_segment(max_bytes, sink);
+            if builder.needs_single_step(max_bytes) {
+                return builder.build_segment(max_bytes, sink);
+            }
+            let no_values = ErasedValues::new();
+            return SegmentBuilder::new(self.shared, builder.view, builder.positions, &no_values)
+                .merge_key_range(max_bytes, max_bytes, sink);
         }
         let (affected, unaffected): (Vec<_>, Vec<_>) =
             segment.list_blocks().partition(|block| self.has_erased_values(block));
-        let (mut parts, mut dictionary, mut byte_count) = (segment.dictionary_parts.clone(), Dictionary::default(), 0);
+        let (mut parts, mut dictionary, mut byte_count) = (segment.dictionary_parts.clone(), Arc::default(), 0);
         if let Some(part) = parts.last() {
-            let stored = read_dictionary(builder.files, part.summary.header.dictionary_hash)?;
+            let stored = builder.ingester.load_dictionary(builder.files, part.summary.header.dictionary_hash)?;
             dictionary = stored.ok_or_else(|| part.file.report_damage())?;
         }
-        let mut outdated = self.select_outdated_blocks(&unaffected)?;
+        let is_outdated =
+            |block: &&Block| block.summary.dictionary_hash.is_some_and(|hash| Some(hash) != dictionary.get_hash());
+        let mut outdated = unaffected.iter().copied().filter(is_outdated).collect_vec();
+        // The newest dictionary may be older than the marker, so the values stay until a step has checked it.
+        let is_checked = outdated.is_empty();
         let erased_text =
-            if outdated.is_empty() { self.find_erased_text(&dictionary, &affected)? } else { PhraseSet::default() };
+            if is_checked { self.find_erased_text(&dictionary, &affected)? } else { PhraseSet::default() };
         if !erased_text.is_empty() {
             let Some(encoded) = builder.train_dictionary(builder.estimate_raw_bytes())? else {
                 return builder.build_segment(max_bytes, sink);
@@ -56,11 +65,11 @@ impl<'a> SegmentRewriter<'a> {
                 tracing::info!(positions = ?segment.positions, "replacing a dictionary that has erased text");
                 parts.retain(|part| part.summary.header.dictionary_hash != Hash::compute(&encoded));
                 parts.extend(write_dictionary(builder.files, &encoded, sink)?);
-                (dictionary, outdated, byte_count) = (replacement, unaffected, encoded.len() as u64);
+                (dictionary, outdated, byte_count) = (replacement.into(), unaffected, encoded.len() as u64);
             }
         }
         // A record may span blocks, and loses its newest values first.
-        let mut pending = outdated.into_iter().chain(affected.into_iter().rev()).peekable();
+        let mut pending = outdated.into_iter().chain(affected.into_iter().rev().filter(|_| is_checked)).peekable();
         let mut selected = Vec::new();
         while let Some(block) =
             pending.next_if(|block| selected.is_empty() || byte_count + block.summary.stripe_size <= max_bytes)
@@ -69,7 +78,7 @@ impl<'a> SegmentRewriter<'a> {
             selected.push(block);
         }
         // A pack stays listed while any block names it, but only its erased chunks make a survey ask for a rewrite.
-        for block in segment.list_blocks().filter(|_| !builder.outdated_packs.is_empty()) {
+        for block in segment.list_blocks().filter(|_| is_checked && !builder.outdated_packs.is_empty()) {
             let references = block.read_value_references()?;
             if references.iter().any(|reference| builder.outdated_packs.contains(&reference.stripe_hash))
                 && selected.iter().all(|other| other.file.name != block.file.name)
@@ -77,13 +86,15 @@ impl<'a> SegmentRewriter<'a> {
                 selected.push(block);
             }
         }
-        if let Some(newest) =
-            parts.last().map(|part| part.summary.header.dictionary_hash).filter(|_| pending.peek().is_none())
+        if let Some(newest) = parts
+            .last()
+            .map(|part| part.summary.header.dictionary_hash)
+            .filter(|_| is_checked && pending.peek().is_none())
         {
             parts.retain(|part| part.summary.header.dictionary_hash == newest);
         }
         let (blocks, values) = self.replace_blocks(&selected, &dictionary, sink)?;
-        builder.assemble_segment(blocks, parts, values)
+        builder.finish_segment(builder.join_blocks(blocks, parts, values)?)
     }
 
     fn has_erased_values(&self, block: &Block) -> bool {
@@ -94,12 +105,12 @@ impl<'a> SegmentRewriter<'a> {
     fn replace_blocks(
         &self,
         selected: &[&Block],
-        dictionary: &Dictionary,
+        dictionary: &Arc<Dictionary>,
         sink: StripeSink<'_>,
     ) -> Result<(Vec<Block>, Vec<ExternalValue>)> {
-        let Self { builder: builder @ SegmentBuilder { files, view, .. }, segment, .. } = *self;
-        files.check_free_space(selected.iter().map(|block| block.estimate_copy_size()).sum())?;
-        let mut outputs = map_in_parallel(selected.iter().map(Ok), Priority::Background, |block| {
+        let Self { builder: builder @ SegmentBuilder { view, .. }, segment, .. } = *self;
+        builder.check_free_space(selected.iter().copied())?;
+        let outputs = map_in_parallel(selected.iter().map(Ok), Priority::Background, |block| {
             let entries = block.scan_all().filter_map_ok(|entry| builder.filter_entry(entry)).try_collect()?;
             let mut snapshots = block.read_snapshots(view.count_lost_entries())?;
             snapshots.retain(|snapshot| !view.erasures.is_erased(&snapshot.key, snapshot.position));
@@ -111,31 +122,7 @@ impl<'a> SegmentRewriter<'a> {
                 sink,
             )
         })?;
-        let selected_ids: HashSet<Hash> = selected.iter().map(|block| block.file.name.id).collect();
-        for block in segment.list_blocks().filter(|block| !selected_ids.contains(&block.file.name.id)) {
-            let references = block.read_value_references()?.into_iter();
-            let values = references.filter_map(|reference| segment.get_external_value(reference.position)).cloned();
-            outputs.push((self.shared.ingester.open_block(files, block.file.name.id)?, values.collect()));
-        }
-        let (blocks, values): (Vec<_>, Vec<_>) = outputs.into_iter().unzip();
-        Ok((blocks, values.concat()))
-    }
-
-    /// Returns those of `blocks` that need another dictionary than the segment's newest.
-    fn select_outdated_blocks(&self, blocks: &[&'a Block]) -> Result<Vec<&'a Block>> {
-        let hashes = self.segment.dictionary_parts.iter().map(|part| part.summary.header.dictionary_hash);
-        let (older_hashes, mut outdated) = (hashes.rev().dedup().skip(1).collect_vec(), Vec::new());
-        for &block in blocks.iter().filter(|_| !older_hashes.is_empty()) {
-            let stripe =
-                self.shared.stripe_source.read().as_ref().and_then(|load_stripe| load_stripe(block.file.name.id));
-            if let StripePayload::Block { block: encoded, .. } | StripePayload::BlockWithoutMetadata(encoded) =
-                decrypt_payload(&self.shared.files.keyring, &stripe.ok_or_else(|| block.file.report_damage())?)?
-                && read_dictionary_hash(&encoded)?.is_some_and(|hash| older_hashes.contains(&hash))
-            {
-                outdated.push(block);
-            }
-        }
-        Ok(outdated)
+        builder.add_other_blocks(outputs, selected)
     }
 
     /// Returns the phrases of `dictionary` that an erased value in `affected` has, and no remaining entry.

@@ -80,7 +80,7 @@ impl RecordStore {
             let staged_view = staged_runs.as_ref().map(|runs| evaluate_runs(&self.shared, &view, runs, &positions));
             let staged_view = staged_view.transpose()?;
             let view = staged_view.as_ref().unwrap_or(&view);
-            build(&SegmentBuilder::new(&self.shared.files, view, &positions, erased_values), &sink)
+            build(&SegmentBuilder::new(&self.shared, view, &positions, erased_values), &sink)
         });
         if result.is_err() {
             // The server needs free space to commit, and only a commit leads to `retain_stripes`.

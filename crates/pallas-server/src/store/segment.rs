@@ -1,5 +1,6 @@
 //! A contiguous range of the log, as blocks in key order.
 
+use std::borrow::Borrow;
 use std::collections::{BTreeMap, HashMap};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -30,7 +31,7 @@ pub(super) struct Segment {
     pub positions: PositionRange,
     /// Whether a forced recovery has given up the entries at some of the positions.
     pub has_gaps: bool,
-    /// The blocks with many entries and the standalone blocks. Their keys interleave, so each kind is a run of its own.
+    /// Several during a merge by key range, or with standalone blocks.
     runs: Arc<[BlockRun]>,
     pub dictionary_parts: Vec<DictionaryPart>,
     external_values: BTreeMap<WritePosition, ExternalValue>,
@@ -46,13 +47,27 @@ pub(super) fn compute_segment_id(stripe_hashes: impl Iterator<Item = Hash>) -> H
     Hash::compute(&stripe_hashes.sorted().dedup().flat_map(|id| id.0).collect_vec())
 }
 
+/// Splits `blocks` into as few lists as possible that each have ascending, disjoint key ranges.
+pub(super) fn partition_into_runs<B: Borrow<Block>>(mut blocks: Vec<B>) -> Vec<Vec<B>> {
+    blocks.sort_by(|left, right| left.borrow().summary.first_key.cmp(&right.borrow().summary.first_key));
+    let mut runs: Vec<Vec<B>> = Vec::new();
+    for block in blocks {
+        let is_before = |last: &B| last.borrow().summary.last_key < block.borrow().summary.first_key;
+        match runs.iter_mut().find(|run| run.last().is_some_and(is_before)) {
+            Some(run) => run.push(block),
+            None => runs.push(vec![block]),
+        }
+    }
+    runs
+}
+
 impl Segment {
     /// Fails unless `blocks`, in any order, hold as many entries as `positions` has (any number with `has_gaps`), all
     /// within it.
     pub fn assemble(
         positions: PositionRange,
         has_gaps: bool,
-        mut blocks: Vec<Block>,
+        blocks: Vec<Block>,
         dictionary_parts: Vec<DictionaryPart>,
         external_values: Vec<ExternalValue>,
     ) -> Result<Self> {
@@ -70,9 +85,7 @@ impl Segment {
         let lost_entry_count = (positions.end().0 + 1).saturating_sub(positions.start().0 + entry_count)
             + external_values.iter().filter(|value| value.is_lost()).count() as u64;
         let external_values = external_values.into_iter().map(|value| (value.reference.position, value)).collect();
-        blocks.sort_by(|left, right| left.summary.first_key.cmp(&right.summary.first_key));
-        let (standalone, shared): (Vec<_>, Vec<_>) = blocks.into_iter().partition(|block| block.summary.is_standalone);
-        let runs = [shared, standalone].into_iter().filter(|blocks| !blocks.is_empty()).map(BlockRun).collect();
+        let runs = partition_into_runs(blocks).into_iter().map(BlockRun).collect();
         let segment = Self {
             id,
             positions,
@@ -97,10 +110,18 @@ impl Segment {
         let entry_count: u64 = summaries().map(|summary| summary.entry_count).sum();
         (self.has_gaps || (first.0 + entry_count == last.0 + 1 && self.lost_entry_count == 0))
             && summaries().all(|summary| first <= summary.positions.start() && summary.positions.end() <= last)
-            && self
-                .runs
-                .iter()
-                .all(|run| run.0.is_sorted_by(|left, right| left.summary.last_key < right.summary.first_key))
+            && summaries().map(|summary| &summary.first_key).all_unique()
+    }
+
+    pub fn get_newest_dictionary(&self) -> Option<Hash> {
+        self.dictionary_parts.last().map(|part| part.summary.header.dictionary_hash)
+    }
+
+    /// Takes over each index that all of `inputs` have. Together they must have the entries of this segment.
+    pub fn inherit_indexes(&self, inputs: &[&Self]) {
+        let indexes = inputs.iter().flat_map(|input| input.indexes.lock().clone()).into_group_map();
+        let complete = indexes.into_iter().filter(|(_, run_lists)| run_lists.len() == inputs.len());
+        self.indexes.lock().extend(complete.map(|(definition, run_lists)| (definition, run_lists.concat().into())));
     }
 
     pub fn list_blocks(&self) -> impl Iterator<Item = &Block> {
@@ -210,16 +231,20 @@ impl Layer for Segment {
         as_of: WritePosition,
         lost_entry_count: u64,
     ) -> Result<Option<Checkpoint>> {
-        for block in self.runs.iter().flat_map(|run| run.select_blocks(key, &(WritePosition(0)..=as_of)).iter().rev()) {
-            if let Some(snapshot) = block.find_snapshot(key, as_of, lost_entry_count)? {
-                let position = if snapshot.is_final { as_of.min(*self.positions.end()) } else { snapshot.position };
-                return Ok(STATE_FORMAT
-                    .decode(&snapshot.encoded_state)
-                    .ok()
-                    .map(|state| Checkpoint { position, state }));
-            }
-        }
-        Ok(None)
+        let find_in_run = |run: &'_ BlockRun| {
+            let blocks = run.select_blocks(key, &(WritePosition(0)..=as_of)).iter().rev();
+            blocks.filter_map(|block| block.find_snapshot(key, as_of, lost_entry_count).transpose()).next()
+        };
+        let snapshots = self.runs.iter().filter_map(find_in_run);
+        let newest = snapshots.process_results(|snapshots| snapshots.max_by_key(|snapshot| snapshot.position))?;
+        let Some(snapshot) = newest else { return Ok(None) };
+        // A merge by key range may have added blocks with later entries. Only the snapshot's own is known to have none.
+        let positions = snapshot.position..=*self.positions.end();
+        let blocks = self.runs.iter().flat_map(|run| run.select_blocks(key, &positions));
+        let is_final = snapshot.is_final
+            && blocks.map(|block| block.may_contain_key(key).map(usize::from)).sum::<Result<usize>>()? == 1;
+        let position = if is_final { as_of.min(*self.positions.end()) } else { snapshot.position };
+        Ok(STATE_FORMAT.decode(&snapshot.encoded_state).ok().map(|state| Checkpoint { position, state }))
     }
 
     fn scan_keys(&self, start: RecordKey, order: SortOrder) -> Rows<'_, RecordKey> {

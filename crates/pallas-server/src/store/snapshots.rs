@@ -7,7 +7,7 @@ use pallas_codec::entry::{LogEntry, WritePosition};
 use pallas_model::record::KeyState;
 use pallas_wire::collection::CHUNK_COLLECTION;
 
-use super::block::replaces_record;
+use super::block::{EntryKey, replaces_record};
 use super::checkpoints::{STATE_FORMAT, get_value_size};
 use super::error::{Result, StoreError};
 use super::external_value::may_have_external_value;
@@ -28,11 +28,17 @@ pub(super) const MAX_SNAPSHOT_BYTES: usize = MAX_BLOCK_RAW_SIZE / 4;
 /// A compressed snapshot may exceed its share of a chain by this much for each entry, which admission has reserved.
 const PROVENANCE_BYTES_PER_ENTRY: usize = 16;
 
+fn get_previous_position(position: WritePosition) -> WritePosition {
+    WritePosition(position.0.saturating_sub(1))
+}
+
 /// Computes the snapshots of one new segment.
 pub(super) struct SnapshotCollector<'a> {
     view: &'a View,
     /// The last position before the segment.
     preceding_position: WritePosition,
+    /// The first entry, if the segment may have earlier ones of its key that the collector does not get.
+    pub first_entry: Option<EntryKey>,
     chain: Chain,
 }
 
@@ -51,7 +57,8 @@ struct Chain {
 
 impl<'a> SnapshotCollector<'a> {
     pub fn new(view: &'a View, first_position: WritePosition) -> Self {
-        Self { view, preceding_position: WritePosition(first_position.0.saturating_sub(1)), chain: Chain::default() }
+        let preceding_position = get_previous_position(first_position);
+        Self { view, preceding_position, first_entry: None, chain: Chain::default() }
     }
 
     /// Takes the next entry in order of key and position. `is_final` says that the segment has no later one of its key.
@@ -87,7 +94,9 @@ impl<'a> SnapshotCollector<'a> {
     /// Replays the chain up to `last_entry`. Returns the encoded state if the chain has `size_factor` times its size.
     fn apply_entries(&mut self, last_entry: &LogEntry, size_factor: usize) -> Result<Option<Bytes>> {
         let chain = &mut self.chain;
-        let read_preceding_state = || self.view.read_key_state(&last_entry.key, self.preceding_position);
+        let first_entry = self.first_entry.as_ref().filter(|(key, _)| *key == last_entry.key);
+        let as_of = first_entry.map_or(self.preceding_position, |&(_, position)| get_previous_position(position));
+        let read_preceding_state = || self.view.read_key_state(&last_entry.key, as_of);
         let state = chain.state.take().map_or_else(read_preceding_state, Ok)?;
         chain.unapplied_bytes = 0;
         let state = match self.view.replay_entries(state, chain.unapplied_entries.drain(..).map(Ok)) {

@@ -16,6 +16,8 @@ pub(crate) enum Priority {
     Normal,
     /// Yields the CPU to writes, reads and seals.
     Background,
+    /// The same, on half of the cores at most. A lower priority alone does not protect the caches and sibling threads.
+    Merge,
 }
 
 impl Priority {
@@ -37,7 +39,7 @@ impl Priority {
 
     pub fn apply_to_current_thread(self) {
         // Only Linux keeps a niceness per thread.
-        if self == Self::Background
+        if self != Self::Normal
             && cfg!(target_os = "linux")
             && let Err(error) = rustix::process::setpriority_process(None, BACKGROUND_NICENESS)
         {
@@ -57,7 +59,8 @@ pub(super) fn map_in_parallel<Job, Output: Send>(
     priority: Priority,
     work: impl Fn(Job) -> Result<Output> + Sync,
 ) -> Result<Vec<Output>> {
-    let worker_count = count_cores().min(MAX_WORKER_COUNT).min(jobs.size_hint().1.unwrap_or(usize::MAX));
+    let core_count = if priority == Priority::Merge { count_cores().div_ceil(2) } else { count_cores() };
+    let worker_count = core_count.min(MAX_WORKER_COUNT).min(jobs.size_hint().1.unwrap_or(usize::MAX));
     let jobs = Mutex::new(Some(jobs.fuse()));
     let run_worker = || {
         priority.apply_to_current_thread();

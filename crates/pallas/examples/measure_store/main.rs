@@ -3,6 +3,7 @@
 //! Each subcommand is a process of its own, so that its peak memory is its own.
 
 mod load;
+mod merge;
 mod reads;
 #[path = "../../src/import/trace.rs"]
 mod trace;
@@ -39,6 +40,8 @@ enum Command {
     Reopen,
     /// Merges the newest entries into one segment of each given raw size, and discards it
     Merge { raw_sizes: Vec<ByteSize> },
+    /// Merges all segments, or continues that
+    FullMerge(merge::MergeOptions),
 }
 
 /// What `load` leaves for the other subcommands.
@@ -73,6 +76,9 @@ fn main() -> Result<()> {
     measure_phase("install", || install_segments(&store, &summary.segments))?;
     match command {
         Command::Merge { raw_sizes } => raw_sizes.iter().try_for_each(|size| measure_merge(&store, &summary, size.0)),
+        Command::FullMerge(options) => {
+            measure_phase("full merge", || merge::merge_history(&store, &directory, summary, &options))
+        }
         _ => reads::measure_reads(&store, &summary),
     }
 }

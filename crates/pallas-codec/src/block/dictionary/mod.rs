@@ -81,6 +81,11 @@ impl SectionTables {
 }
 
 impl Dictionary {
+    /// Returns the hash by which blocks name this dictionary, or `None` for the empty one.
+    pub fn get_hash(&self) -> Option<Hash> {
+        self.hash
+    }
+
     /// Observes the sizes of the shared lists, and returns the schema with which a section starts.
     pub(super) fn begin_section(&self, cells: &mut impl CellCoder) -> Schema {
         let tables = &self.sections;

@@ -3,12 +3,17 @@
 //! A merge never lowers the number of device losses that its data survives. Its inputs may have been widened over
 //! several shifts, while its result can go only to the devices that are online. The result is therefore *staged*
 //! beside its inputs, and replaces them once repair has widened it as far.
+//!
+//! A large merge proceeds by key range. Its first step joins the inputs, and each later one is a merge with that one input.
+//! The record store tells which segment is unfinished, so a successor continues it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
 use pallas_codec::entry::WritePosition;
+use pallas_wire::compatibility::FormatLevel;
 use pallas_wire::quorum::FAULT_BOUND;
 use pallas_wire::simulation::{Mutation, RareState};
 use pallas_wire::stripe::Stripe;
@@ -20,6 +25,7 @@ use super::jobs::{Jobs, Purpose};
 use super::spreading::is_link_idle;
 use crate::archive::airtime::estimate_placement_airtime;
 use crate::archive::context::Context;
+use crate::archive::effect::{JobId, Work, WorkError, WorkOutput, Workspace};
 use crate::archive::manifest::{Manifest, Segment};
 use crate::archive::placement::{Durability, Planner, Redundancy};
 use crate::archive::space::{Balances, SpaceUse};
@@ -33,8 +39,20 @@ const LARGE_SPREAD_TIMEOUT_SLOTS: u32 = 48;
 const MAX_SMALL_INPUT_BYTES: u64 = 1 << 20;
 /// Merges leave the link and the cores to a drain, unless it has added so many segments that reads become slow.
 const MAX_DRAIN_SEGMENT_COUNT: usize = 64;
+/// Each step encodes the remainders of some blocks again, and may wait for a shift, so larger merges take larger steps.
+const TARGET_STEP_COUNT: u64 = 16;
+/// A merge by key range needs the space of this many steps, because the old dictionaries stay until its end.
+const RESERVED_STEP_COUNT: u64 = 4;
+
+/// What is known about unfinished merges by key range among the committed segments.
+enum Survey {
+    Due,
+    Running(JobId),
+    Finished { unmerged_positions: Option<RangeInclusive<WritePosition>> },
+}
 
 pub(super) struct Merger {
+    survey: Survey,
     /// When each staged segment was staged, by its first position.
     staged_at: BTreeMap<WritePosition, Instant>,
     pub is_check_due: bool,
@@ -46,6 +64,7 @@ pub(super) struct Merger {
 impl Merger {
     pub fn new() -> Self {
         Self {
+            survey: Survey::Due,
             staged_at: BTreeMap::new(),
             is_check_due: true,
             last_full_merge_at: None,
@@ -53,6 +72,43 @@ impl Merger {
         }
     }
 
+    pub fn on_committed(&mut self, have_segments_changed: bool) {
+        self.is_check_due = true;
+        if have_segments_changed {
+            self.survey = Survey::Due;
+        }
+    }
+
+    pub fn owns_job(&self, job: JobId) -> bool {
+        matches!(self.survey, Survey::Running(own) if own == job)
+    }
+
+    pub fn on_surveyed(&mut self, context: &mut Context, result: Result<WorkOutput, WorkError>) {
+        match result {
+            Ok(WorkOutput::Unmerged(unmerged_positions)) => self.survey = Survey::Finished { unmerged_positions },
+            Ok(output) => unreachable!("a survey gave {output:?}"),
+            Err(error) => {
+                context.record_error("searching for an unfinished merge", error);
+                (self.survey, self.is_check_due) = (Survey::Due, false);
+            }
+        }
+    }
+
+    fn start_survey(&mut self, context: &mut Context, manifest: &Manifest) {
+        // A merge may shrink its inputs by half.
+        let is_large = |segment| {
+            2 * sum_rewritten_bytes(manifest, std::slice::from_ref(segment)) > context.config.merge_step_bytes
+        };
+        if context.state.format_level >= FormatLevel::V0_5 && manifest.segments.iter().any(is_large) {
+            let job = context.allocate_job();
+            context.start_work(job, Workspace::Live, Work::FindUnmergedSegment);
+            self.survey = Survey::Running(job);
+        } else {
+            self.survey = Survey::Finished { unmerged_positions: None };
+        }
+    }
+
+    /// Must be called only while the record store has the committed segments.
     /// Leaves out the segments that contain one of `excluded_positions`.
     pub fn start_merge_if_due(
         &mut self,
@@ -67,10 +123,16 @@ impl Merger {
         if manifest.segments.len() < MAX_DRAIN_SEGMENT_COUNT && !context.is_due(context.state.early_seal_time) {
             return;
         }
+        if matches!(self.survey, Survey::Due) {
+            self.start_survey(context, manifest);
+        }
+        let Survey::Finished { unmerged_positions } = &self.survey else { return };
+        let unmerged = manifest.segments.iter().find(|segment| Some(&segment.positions) == unmerged_positions.as_ref());
         self.is_check_due = false;
         let planner = Planner::new(context, manifest, Redundancy::measure(context.presence, manifest));
         let is_staged = |input: &Segment| manifest.staged_segments.iter().any(|staged| staged.contains(input));
         let is_excluded = |input: &Segment| excluded_positions.range(input.positions.clone()).next().is_some();
+        let is_busy = |input: &Segment| is_staged(input) || is_excluded(input);
         let (policy, segments) = (context.config.merge_policy, &manifest.segments);
         let raw_sizes: Vec<u64> = segments.iter().map(|segment| segment.raw_bytes).collect();
         // A full merge waits for recent results, and no tier merge may stage another meanwhile.
@@ -78,6 +140,7 @@ impl Merger {
             && self.staged_at.values().all(|&time| context.now - time < context.config.presence_slot);
         if (manifest.staged_segments.is_empty() || is_promotion_near)
             && excluded_positions.is_empty()
+            && unmerged.is_none()
             && policy.is_full_merge_due(&raw_sizes)
             && self.has_airtime_for_full_merge(context, manifest, &planner)
             && let Some(min_data_count) = choose_merge_data_count(context, manifest, &planner, segments)
@@ -93,7 +156,9 @@ impl Merger {
         // If a large merge has to wait for devices or space, the segments after its first are merged among themselves.
         while start < segments.len() {
             let end = (start..segments.len())
-                .find(|&index| is_staged(&segments[index]) || is_excluded(&segments[index]))
+                .find(|&index| {
+                    is_busy(&segments[index]) || unmerged.is_some_and(|other| other.contains(&segments[index]))
+                })
                 .unwrap_or(segments.len());
             let Some(range) = policy.select_tier_merge(&raw_sizes[start..end]) else {
                 start = end + 1;
@@ -106,6 +171,12 @@ impl Merger {
                 return start_merge(context, jobs, manifest, &segments[indexes], min_data_count);
             }
             start = indexes.start + 1;
+        }
+        // The steps may take hours, so the short merges above go first.
+        if let Some(inputs) = unmerged.filter(|input| !is_busy(input)).map(std::slice::from_ref)
+            && let Some(min_data_count) = choose_merge_data_count(context, manifest, &planner, inputs)
+        {
+            start_merge(context, jobs, manifest, inputs, min_data_count);
         }
     }
 
@@ -181,7 +252,29 @@ impl Merger {
 fn start_merge(context: &mut Context, jobs: &mut Jobs, manifest: &Manifest, inputs: &[Segment], min_data_count: u8) {
     let positions = *inputs[0].positions.start()..=*inputs[inputs.len() - 1].positions.end();
     let purpose = Purpose::Merge { positions: positions.clone(), min_data_count, space_use: SpaceUse::Bulk };
-    jobs.start_segment_build(context, manifest, purpose, positions);
+    let Some(step_bytes) = choose_step_bytes(context, manifest, inputs) else {
+        jobs.start_segment_build(context, manifest, purpose, positions);
+        return;
+    };
+    let balances = context.compute_balances(manifest);
+    let max_bytes = step_bytes.min(balances.compute_max_bytes(SpaceUse::Surplus) / 2);
+    let max_block_bytes = balances.compute_max_block_bytes();
+    tracing::info!(?positions, input_count = inputs.len(), max_bytes, "merging a key range");
+    jobs.start_build(context, purpose, Work::MergeKeyRange { positions, max_bytes, max_block_bytes });
+}
+
+/// Returns the size of one step of the merge of `inputs`, or `None` if they are merged at once.
+fn choose_step_bytes(context: &Context, manifest: &Manifest, inputs: &[Segment]) -> Option<u64> {
+    let (input_bytes, min_bytes) = (sum_rewritten_bytes(manifest, inputs), context.config.merge_step_bytes);
+    (context.state.format_level >= FormatLevel::V0_5 && input_bytes > min_bytes)
+        .then(|| min_bytes.max(input_bytes / TARGET_STEP_COUNT))
+}
+
+/// Returns the free space that the next merge of `inputs` needs. A single input is a merge that has begun.
+fn compute_required_bytes(context: &Context, manifest: &Manifest, inputs: &[Segment]) -> u64 {
+    let step_count = if inputs.len() == 1 { 1 } else { RESERVED_STEP_COUNT };
+    let limit = choose_step_bytes(context, manifest, inputs).map_or(u64::MAX, |step_bytes| step_count * step_bytes);
+    sum_rewritten_bytes(manifest, inputs).min(limit)
 }
 
 /// A merge reuses the stripes of attachments.
@@ -213,7 +306,7 @@ fn choose_merge_data_count(
         |input| manifest.iter_built_stripes(input).map(|stripe| compute_required_margin(planner, stripe)).min();
     let required_count = inputs.iter().filter_map(compute_margin).max()? + i32::from(data_count);
     let candidates = balances.devices.iter().filter(|device| device.get_available_bytes(SpaceUse::Bulk) > 0);
-    let has_space = sum_rewritten_bytes(manifest, inputs) <= balances.compute_max_bytes(SpaceUse::Surplus)
+    let has_space = compute_required_bytes(context, manifest, inputs) <= balances.compute_max_bytes(SpaceUse::Surplus)
         && candidates.count() as i32 >= required_count;
     has_space.then_some(data_count)
 }

@@ -312,6 +312,7 @@ impl Maintenance {
             result if self.rekeyer.owns_job(job) => {
                 self.rekeyer.on_surveyed(context, &self.jobs, &mut self.publisher, &self.manifest, result)
             }
+            result if self.merger.owns_job(job) => self.merger.on_surveyed(context, result),
             result if self.rewriter.owns_job(job) => self.rewriter.on_finished(context, result),
             Ok(output @ WorkOutput::Built { .. }) => {
                 self.sealer.defer_output(job, output).into_iter().for_each(|output| self.on_built(context, job, output))
@@ -485,9 +486,10 @@ impl Maintenance {
         let changed = previous.iter_changed_stripes(&self.manifest);
         let unlisted = changed.filter(|stripe| self.manifest.get_stripe(stripe.hash()).is_none());
         self.local_files.add_unlisted_bytes(unlisted.map(|stripe| u64::from(stripe.content.size)).sum());
-        self.local_files.on_manifest_changed(previous.list_segments() != self.manifest.list_segments());
+        let have_segments_changed = previous.list_segments() != self.manifest.list_segments();
+        self.local_files.on_manifest_changed(have_segments_changed);
         self.stripe_states.on_manifest_changed(context, &self.manifest);
-        self.merger.is_check_due = true;
+        self.merger.on_committed(have_segments_changed);
         self.rekeyer.on_committed(context.now);
     }
 

@@ -1,4 +1,5 @@
 use pallas_codec::entry::WritePosition;
+use pallas_wire::compatibility::FormatLevel;
 
 use super::site::*;
 use crate::archive::status::JobKind;
@@ -110,6 +111,26 @@ fn merges_bound_the_number_of_segments() {
     site.run_for(MINUTE);
     assert!(site.manifest().segments.len() < 8, "{} segments", site.manifest().segments.len());
     site.rebuild_from_devices();
+}
+
+#[test]
+fn a_large_merge_commits_each_key_range_and_successors_continue_it() {
+    let mut site = Site::start_with(ArchiveConfig { merge_step_bytes: 1, ..create_config() }, 12, 1 << 30);
+    site.set_format_level(FormatLevel::V0_5);
+    (0..4).for_each(|_| site.seal_stripes(1));
+    let mut previous = Vec::from_iter(site.manifest().segments.iter().flat_map(|segment| segment.stripes.clone()));
+    assert_eq!(previous.len(), 4);
+    for step_index in 0..previous.len() {
+        site.run_until(|site| matches!(&site.manifest().segments[..], [segment] if segment.stripes != previous));
+        let current = site.manifest().segments[0].stripes.clone();
+        let replaced_indexes = (0..current.len()).filter(|&index| current[index] != previous[index]);
+        assert_eq!(Vec::from_iter(replaced_indexes), [step_index]);
+        previous = current;
+        site.rebuild_from_devices();
+        site.set_format_level(FormatLevel::V0_5);
+    }
+    site.run_for(10 * MINUTE);
+    assert_eq!(site.manifest().segments[0].stripes, previous);
 }
 
 #[test]

@@ -31,7 +31,7 @@ use super::stripe::{BlockMetadata, Snapshot, ValueReference};
 use super::table::{Row, Table};
 
 /// A decoded block takes about this fraction of its raw size on disk.
-const DECODED_SIZE_DIVISOR: u64 = 4;
+pub(super) const DECODED_SIZE_DIVISOR: u64 = 4;
 
 /// The order of entries in a segment.
 pub(super) type EntryKey = (RecordKey, WritePosition);
@@ -115,8 +115,8 @@ pub(super) struct BlockSummary {
     pub stripe_size: u64,
     /// Whether this is an attachment chunk in a segment of version 1, whose key may lie within another block's range.
     pub is_standalone: bool,
-    /// The dictionary of a compact block.
-    section_dictionary: Option<Hash>,
+    /// The dictionary without which the stripe may not be decodable.
+    pub dictionary_hash: Option<Hash>,
     entries: Table<LogEntry>,
     all_pointers: Table<EntryPointer>,
     conflict_pointers: Table<EntryPointer>,
@@ -142,7 +142,7 @@ impl Block {
     ) -> Result<Self> {
         let file = files.get_handle(name);
         let mut summary: BlockSummary = file.read_root()?;
-        if let Some(hash) = summary.section_dictionary {
+        if let Some(hash) = summary.dictionary_hash.filter(|_| name.kind == FileKind::CompactBlock) {
             let dictionary = find_dictionary(hash)?.ok_or_else(|| file.report_damage())?;
             summary.entries.page_decoder = Some(sections::create_section_decoder(dictionary));
         }
@@ -156,14 +156,15 @@ impl Block {
         entries: &[LogEntry],
         metadata: &BlockMetadata,
         stripe_size: u64,
+        dictionary_hash: Option<Hash>,
     ) -> Result<Self> {
         let mut writer = BlockWriter::new(files, name);
         entries.iter().for_each(|entry| writer.push_entry(entry));
-        writer.finish(metadata, stripe_size, None)
+        writer.finish(metadata, stripe_size, dictionary_hash)
     }
 
     pub fn create_staged(files: &FileSet, entries: &[LogEntry]) -> Result<Self> {
-        Self::create(files, FileName::create_temporary(), entries, &BlockMetadata::default(), 0)
+        Self::create(files, FileName::create_temporary(), entries, &BlockMetadata::default(), 0, None)
     }
 
     /// Writes the decoded form of this compact block, unless it exists.
@@ -180,7 +181,7 @@ impl Block {
         };
         let mut writer = BlockWriter::new(files, name);
         self.scan_all().try_for_each(|entry| entry.map(|entry| writer.push_entry(&entry)))?;
-        writer.finish(&metadata, self.summary.stripe_size, None).map(drop)
+        writer.finish(&metadata, self.summary.stripe_size, self.summary.dictionary_hash).map(drop)
     }
 
     /// Returns the disk space that a decoded copy of the entries and its stripe may take.

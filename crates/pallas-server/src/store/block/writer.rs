@@ -35,6 +35,7 @@ pub struct BlockWriter<'a> {
     open_page: Vec<u8>,
     open_page_length: usize,
     page_locations: Vec<PageLocation>,
+    has_sections: bool,
     rows: LookupRows,
 }
 
@@ -81,6 +82,7 @@ impl<'a> BlockWriter<'a> {
             open_page: Vec::new(),
             open_page_length: 0,
             page_locations: Vec::new(),
+            has_sections: false,
             rows: LookupRows::default(),
         }
     }
@@ -100,18 +102,19 @@ impl<'a> BlockWriter<'a> {
         dictionary
             .visit_section_headers(section, &mut |header| self.rows.add_entry(header, self.page_locations.len()))?;
         self.page_locations.push(self.file.append_page(section));
+        self.has_sections = true;
         Ok(())
     }
 
-    /// `stripe_size` is 0 for a staged block. `section_dictionary` is set if the pages are sections.
+    /// `stripe_size` is 0 for a staged block.
     pub fn finish(
         mut self,
         metadata: &BlockMetadata,
         stripe_size: u64,
-        section_dictionary: Option<Hash>,
+        dictionary_hash: Option<Hash>,
     ) -> Result<Block> {
         self.close_page();
-        let Self { mut file, mut rows, page_locations, .. } = self;
+        let Self { mut file, mut rows, page_locations, has_sections, .. } = self;
         let entry_count = rows.receipts.len();
         if entry_count == 0 || rows.is_unsorted || rows.first_page_keys.len() != page_locations.len() {
             return Err(StoreError::InvalidBlock);
@@ -124,13 +127,13 @@ impl<'a> BlockWriter<'a> {
             first_key: rows.first_page_keys[0].clone(),
             positions: rows.all_pointers[0].position..=rows.all_pointers[entry_count - 1].position,
             entry_count: entry_count as u64,
-            raw_bytes: rows.raw_bytes + section_dictionary.map_or(0, |_| metadata.value_bytes),
+            raw_bytes: rows.raw_bytes + if has_sections { metadata.value_bytes } else { 0 },
             stripe_size,
             is_standalone: entry_count == 1
                 && rows.raw_bytes >= STANDALONE_CHUNK_BYTES
                 && rows.last_key.0.collection == CHUNK_COLLECTION,
             last_key: rows.last_key,
-            section_dictionary,
+            dictionary_hash,
             entries: Table::write_directory(&mut file, &rows.first_page_keys.into_iter().zip(page_locations).collect()),
             all_pointers: Table::write_rows(&mut file, &rows.all_pointers),
             conflict_pointers: Table::write_rows(&mut file, &rows.conflict_pointers),

@@ -11,7 +11,7 @@ use super::writes::{create_change, create_key};
 use crate::store::BuiltSegment;
 use crate::store::dictionary::read_dictionary;
 
-const NAME: &str = "Zyxwombat Quorleone";
+pub const NAME: &str = "Zyxwombat Quorleone";
 const PASSAGE: &str = "she said that the man who came to the camp at night was the one who took the cart and the goat and then went to the river";
 
 /// Logs a marker for `keys`, and removes their values from the model.
@@ -27,7 +27,7 @@ pub fn survey_erasures(fixture: &Fixture) -> ErasureSurvey {
 }
 
 /// Returns one segment of several blocks, in which the records `cases/a` and `visits/a` alone have `text`.
-fn create_segment_with_text(text: &str) -> Fixture {
+pub fn create_segment_with_text(text: &str) -> Fixture {
     let mut fixture = Fixture::new(0);
     for collection in ["cases", "visits"] {
         let value = format!(r#"{{"note":"{collection} of {text}"}}"#);
@@ -66,7 +66,7 @@ fn rewrite_until_clean(fixture: &mut Fixture) -> Vec<BuiltSegment> {
     }
 }
 
-fn has_dictionary_with_text(fixture: &Fixture, text: &str) -> bool {
+pub fn has_dictionary_with_text(fixture: &Fixture, text: &str) -> bool {
     let (shared, mut phrases) = (&fixture.store.shared, PhraseSet::default());
     phrases.add_text(text.as_bytes());
     phrases.remove_text(&fixture.read_value("cases", "b").unwrap());

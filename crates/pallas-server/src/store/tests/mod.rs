@@ -13,6 +13,7 @@ pub(super) mod fixture;
 mod history_scan;
 mod indexes;
 mod queries;
+mod range_merge;
 mod recovery;
 mod reencryption;
 mod roles;
