@@ -537,8 +537,8 @@ components:
     type:
       name: type
       in: query
-      description: The type of `equal`, `min` and `max`.
-      schema: {type: string, enum: [string, number, boolean]}
+      description: The type of `equal`, `min` and `max`. With `json`, each may be an `Operand`.
+      schema: {type: string, enum: [string, number, boolean, json]}
     offset:
       name: offset
       in: query
@@ -586,6 +586,9 @@ components:
     Object: {type: object, additionalProperties: true}
     Deltas: {type: object, additionalProperties: {type: number}}
     Scalar: {type: [string, number, boolean, "null"]}
+    Operand:
+      description: A value of the first field. An array has those of the first fields of an index on several.
+      oneOf: [{$ref: "#/components/schemas/Scalar"}, {type: array, items: {$ref: "#/components/schemas/Scalar"}}]
     Operation: {type: string, enum: [put, patch, increment, delete]}
     Outcome: {type: string, enum: [applied, overwrote, conflict, refused, lost, erased]}
     Source: {type: string, enum: [confirmed, stale, local]}
@@ -769,7 +772,9 @@ components:
       required: [collection, field]
       properties:
         collection: {type: string}
-        field: {type: string}
+        field:
+          description: A dotted path, or those of an index on several fields.
+          oneOf: [{type: string}, {type: array, items: {type: string}, minItems: 1, maxItems: 8}]
         text: {type: string, enum: [folded, words, exact]}
     Selection:
       type: object
@@ -777,9 +782,9 @@ components:
         collection: {type: [string, "null"]}
         index: {type: [string, "null"]}
         prefix: {type: [string, "null"]}
-        equal: {$ref: "#/components/schemas/Scalar"}
-        min: {$ref: "#/components/schemas/Scalar"}
-        max: {$ref: "#/components/schemas/Scalar"}
+        equal: {$ref: "#/components/schemas/Operand"}
+        min: {$ref: "#/components/schemas/Operand"}
+        max: {$ref: "#/components/schemas/Operand"}
         attachment_bytes:
           type: [integer, "null"]
           format: int64

@@ -1,8 +1,6 @@
 //! Secondary indexes and subscriptions.
 
-use pallas_device::{
-    AttachmentStatus, IndexCondition, IndexDefinition, Selection, TextMatching, WriteId, WritePosition,
-};
+use pallas_device::{AttachmentStatus, IndexCondition, Selection, TextMatching, WriteId, WritePosition};
 
 use crate::device::Device;
 use crate::error::Result;
@@ -15,14 +13,18 @@ enum TextMatching {
     Exact,
 }
 
-#[uniffi::remote(Record)]
-struct IndexDefinition {
+#[derive(uniffi::Record)]
+pub struct IndexDefinition {
     collection: String,
     field: String,
     text: TextMatching,
+    /// The index sorts by `field`, and then by each of these.
+    #[uniffi(default = [])]
+    later_fields: Vec<String>,
 }
 
-/// The operands of `Equal` and `Range` are JSON text. That of `Prefix` is plain text.
+/// The operands of `Equal` and `Range` are JSON text. That of `Prefix` is plain text. On an index of several
+/// fields, an operand may be an array with the values of the first ones.
 #[uniffi::remote(Enum)]
 enum IndexCondition {
     Equal(String),
@@ -61,6 +63,8 @@ pub struct SubscriptionStatus {
 impl Device {
     /// Declares or replaces an index for the whole site.
     pub async fn define_index(&self, name: String, definition: IndexDefinition) -> Result<WriteId> {
+        let fields = [vec![definition.field], definition.later_fields].concat();
+        let definition = pallas_device::IndexDefinition::from_fields(&definition.collection, &fields, definition.text);
         Ok(self.0.define_index(&name, &definition).await?)
     }
 

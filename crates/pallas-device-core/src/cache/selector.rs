@@ -109,8 +109,8 @@ impl Selector {
             && match (self, other) {
                 (Self::Prefix { prefix, .. }, Self::Prefix { prefix: other, .. }) => other.starts_with(prefix),
                 (Self::Prefix { prefix, .. }, Self::Index { .. }) => prefix.is_empty(),
-                (Self::Index { matcher, .. }, Self::Index { matcher: other_matcher, .. }) => {
-                    self.index() == other.index() && matcher.covers_matcher(other_matcher)
+                (Self::Index { definition, matcher }, Self::Index { definition: other, matcher: other_matcher }) => {
+                    definition.covers_condition(matcher, other, other_matcher)
                 }
                 (Self::Index { .. }, Self::Prefix { .. }) => false,
             }

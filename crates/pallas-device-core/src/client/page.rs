@@ -112,7 +112,7 @@ impl Client {
     ) -> Result<OverlaidRecords, StorageError> {
         let (selector, budget) = (&basis.range.selector, &mut WorkBudget::create_unlimited());
         self.prepare_index(storage, selector.index(), budget)?;
-        let mut keys = self.outbox.keys.list_incremented_keys(selector);
+        let mut keys = self.outbox.keys.list_unresolved_keys(selector);
         // An edit may move a record into the scope without naming its term in the page's index.
         if selector.index().is_some()
             && let Some(scope) = basis.scope

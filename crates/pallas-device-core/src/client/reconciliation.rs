@@ -215,7 +215,7 @@ impl Client {
         }
         self.prepare_index(storage, range.selector.index(), &mut WorkBudget::create_unlimited())?;
         let mut keys = self.outbox.keys.list_row_keys(range);
-        keys.extend(self.outbox.keys.list_incremented_keys(&range.selector));
+        keys.extend(self.outbox.keys.list_unresolved_keys(&range.selector));
         keys.retain(|key| self.outbox.keys.find_by_key(key, 0).next().is_some_and(|index| index < end_index));
         if range.selector.index().is_some() {
             // A write without a receipt may have left its record under any term.

@@ -114,9 +114,9 @@ impl KeyIndex {
         rows.map(|row| range.selector.create_key(&row.id)).collect()
     }
 
-    /// Returns the records that an increment may move into `selector`. Their rows depend on their saved states.
-    pub fn list_incremented_keys(&self, selector: &Selector) -> Vec<RecordKey> {
-        let ids = selector.index().into_iter().flat_map(|definition| self.terms[definition].iter_incremented_ids());
+    /// Returns the records that an edit may move into `selector`, under rows that depend on their saved states.
+    pub fn list_unresolved_keys(&self, selector: &Selector) -> Vec<RecordKey> {
+        let ids = selector.index().into_iter().flat_map(|definition| self.terms[definition].iter_unresolved_ids());
         ids.map(|id| selector.create_key(id)).collect()
     }
 
@@ -125,7 +125,7 @@ impl KeyIndex {
         let Some(definition) = selector.index() else { return Vec::new() };
         let patched_rows = self.terms[definition].iter_patched_rows(PageRange::from_selector(selector.clone()));
         let patched_keys = patched_rows.map(|row| selector.create_key(&row.id));
-        patched_keys.chain(self.list_incremented_keys(selector)).unique().collect()
+        patched_keys.chain(self.list_unresolved_keys(selector)).unique().collect()
     }
 }
 

@@ -22,8 +22,8 @@ pub(super) struct TermIndex {
     end_index: u64,
     put_rows: RowCounts,
     patch_rows: RowCounts,
-    /// These have empty terms.
-    increment_rows: RowCounts,
+    /// The edits whose rows depend on their record's state. These have empty terms.
+    unresolved_rows: RowCounts,
 }
 
 impl TermIndex {
@@ -52,23 +52,19 @@ impl TermIndex {
         std::iter::successors(first_row, move |row| find_next_row(&self.patch_rows, &range, Some(row)))
     }
 
-    pub fn iter_incremented_ids(&self) -> impl Iterator<Item = &str> {
-        self.increment_rows.keys().map(|row| row.id.as_str())
+    pub fn iter_unresolved_ids(&self) -> impl Iterator<Item = &str> {
+        self.unresolved_rows.keys().map(|row| row.id.as_str())
     }
 
     fn visit_rows(&mut self, definition: &IndexDefinition, change: &Change, visit_row: fn(Entry<IndexCursor, u32>)) {
         if change.key.collection != definition.collection {
             return;
         }
-        let (id, terms) = (&change.key.id, definition.extract_terms(&change.value));
-        let rows = match change.operation {
-            Operation::Put => &mut self.put_rows,
-            Operation::Patch => &mut self.patch_rows,
-            Operation::Increment if !terms.is_empty() => {
-                return visit_row(self.increment_rows.entry(create_id_row(id.clone())));
-            }
-            Operation::Increment | Operation::Delete => return,
+        let id = &change.key.id;
+        let Some(terms) = definition.find_change_terms(change.operation, &change.value) else {
+            return visit_row(self.unresolved_rows.entry(create_id_row(id.clone())));
         };
+        let rows = if change.operation == Operation::Put { &mut self.put_rows } else { &mut self.patch_rows };
         terms.into_iter().for_each(|term| visit_row(rows.entry(IndexCursor { term, id: id.clone() })));
     }
 }

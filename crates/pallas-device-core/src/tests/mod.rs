@@ -14,6 +14,7 @@ mod packs;
 mod power_loss;
 mod read_marks;
 mod reads;
+mod reports;
 mod snapshots;
 mod subscriptions;
 mod upgrades;

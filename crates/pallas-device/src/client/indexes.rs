@@ -3,6 +3,7 @@
 use pallas_codec::entry::{Operation, WriteId};
 use pallas_device_core::{ClientError, SubscriptionStatus};
 use pallas_wire::collection::INDEX_COLLECTION;
+use pallas_wire::compatibility::FormatLevel;
 use pallas_wire::index::{IndexCondition, IndexCursor, IndexDefinition};
 use pallas_wire::query::{Query, QueryError, Selection};
 use pallas_wire::write::Change;
@@ -12,6 +13,11 @@ use super::{Answer, Device, ListOptions, RecordPage, create_key};
 impl Device {
     /// Declares or replaces an index for the whole site. The definition is a write like any other.
     pub async fn define_index(&self, name: &str, definition: &IndexDefinition) -> Result<WriteId, ClientError> {
+        let format_level = self.call_engine(|engine| Ok(engine.machine.acceptor().find_format_level())).await?;
+        if definition.has_several_fields() && format_level.is_some_and(|level| level < FormatLevel::V0_5) {
+            let message = "an index on several fields needs format level 5; run `pallas site upgrade`";
+            return Err(ClientError::InvalidRequest(message.into()));
+        }
         let value = serde_json::to_vec(definition).expect("an index definition has only strings");
         self.submit_write(vec![Change::new(create_key(INDEX_COLLECTION, name), Operation::Put, value)], None).await
     }

@@ -18,7 +18,7 @@ pub use self::memory_snapshots::MemorySnapshots;
 use self::pagination::collect_page;
 use crate::erasure::ErasureIndex;
 use crate::index::IndexEvaluation;
-use crate::index::{TermEncoding, TermMatcher, TermRange};
+use crate::index::{RecordTerms, TermEncoding, TermMatcher, TermRange};
 use crate::record::parse_index_definition;
 use crate::record::{LogReader, get_prefix_end, is_placeholder_superseded};
 use pallas_wire::attachment::Attachment;
@@ -321,11 +321,11 @@ fn list_matches<S: QuerySource + ?Sized>(
     let after = after.map(|after| IndexCursor { term: after.term.to_row_term(), id: after.id.clone() });
     let after = after.as_ref();
     let find_rows = |entry: &LogEntry| {
-        let mut terms = definition.extract_terms(&entry.value);
-        if entry.operation == Operation::Increment && !terms.is_empty() {
-            let record = read_current(source, &entry.key)?;
-            terms = record.map(|record| definition.extract_terms(&record.value)).unwrap_or_default();
-        }
+        let terms = match definition.find_change_terms(entry.operation, &entry.value) {
+            Some(terms) => terms,
+            None => read_current(source, &entry.key)?
+                .map_or_else(Vec::new, |record| definition.extract_terms(&record.value)),
+        };
         Ok(terms.into_iter().map(|term| IndexCursor { term, id: entry.key.id.clone() }).collect())
     };
     let stored = source.get_empty_ranges().map(|ranges| (&ranges.index_rows, definition.clone()));
@@ -397,7 +397,9 @@ fn list_updates<S: QuerySource + ?Sized>(
 
 /// Returns whether `entry` can have moved its record into `index`. Without one, every record is selected.
 fn may_select_after(index: Option<&ResolvedIndex>, entry: &LogEntry) -> bool {
-    index.is_none_or(|(definition, matcher)| definition.may_match_after(entry.operation, &entry.value, matcher))
+    index.is_none_or(|(definition, matcher)| {
+        RecordTerms::extract(definition, &entry.value).may_select_after(entry.operation, matcher)
+    })
 }
 
 /// Returns whether `index` may have selected the record under `key` at `position`.

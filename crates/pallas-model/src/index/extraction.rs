@@ -9,15 +9,22 @@ use serde_json::value::RawValue;
 /// Returns the values at the dotted `path` of the object `json`. An array contributes each of its elements.
 pub(super) fn find_field_values<'a>(json: &'a [u8], path: &str) -> Vec<&'a RawValue> {
     let (name, remaining_path) = path.split_once('.').map_or((path, None), |(name, rest)| (name, Some(rest)));
-    let Ok(Some(member)) = serde_json::Deserializer::from_slice(json).deserialize_map(MemberFinder { name }) else {
-        return Vec::new();
-    };
+    let Some(member) = find_member(json, name) else { return Vec::new() };
     let is_array = member.get().starts_with('[');
     let values = if is_array { serde_json::from_str(member.get()).unwrap_or_default() } else { vec![member] };
     match remaining_path {
         None => values,
         Some(path) => values.into_iter().flat_map(|value| find_field_values(value.get().as_bytes(), path)).collect(),
     }
+}
+
+/// Returns whether the object `json` has the member with which the dotted `path` starts.
+pub(super) fn has_member(json: &[u8], path: &str) -> bool {
+    find_member(json, path.split_once('.').map_or(path, |(name, _)| name)).is_some()
+}
+
+fn find_member<'a>(json: &'a [u8], name: &str) -> Option<&'a RawValue> {
+    serde_json::Deserializer::from_slice(json).deserialize_map(MemberFinder { name }).ok()?
 }
 
 /// Returns the text of `json` if it is a string, with replacement characters for an unpaired surrogate.

@@ -5,6 +5,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use super::TermRange;
+use super::compound::create_overflow_term;
 use super::term::TermEncoding;
 use super::words::{list_compounds, split_tokens, split_words};
 use pallas_wire::index::IndexTerm;
@@ -19,6 +20,9 @@ pub struct TermMatcher {
     /// Not stored, because a device resolves the conditions of its subscriptions again when it loads them.
     #[serde(skip)]
     variants: Vec<Variant>,
+    /// For an index on several fields, the terms that each of the first fields must have. Not stored either.
+    #[serde(skip)]
+    pub(super) field_ranges: Vec<TermRange>,
 }
 
 /// Another spelling of some adjacent tokens, as one word. A record that has it needs none of those tokens.
@@ -39,11 +43,22 @@ struct SearchToken {
 
 impl From<TermRange> for TermMatcher {
     fn from(range: TermRange) -> Self {
-        Self { ranges: vec![range], tokens: Vec::new(), variants: Vec::new() }
+        Self { ranges: vec![range], tokens: Vec::new(), variants: Vec::new(), field_ranges: Vec::new() }
     }
 }
 
 impl TermMatcher {
+    /// `range` has the rows whose first fields are in `field_ranges`.
+    pub(super) fn from_fields(range: TermRange, field_ranges: Vec<TermRange>) -> Self {
+        Self { field_ranges, ..range.into() }
+    }
+
+    /// For an index on several fields, returns the same condition for an index on only the first. `None` if it matches
+    /// records that lack the field.
+    pub(super) fn restrict_to_first_field(&self) -> Option<Self> {
+        Some(self.field_ranges.first().filter(|range| range.start > IndexTerm::create_null())?.clone().into())
+    }
+
     /// Matches the records that have all words of the folded `text`, in any order. `None` if `text` has no word.
     /// `expanded_text` is another spelling of `text`, token by token.
     pub(super) fn from_words(text: &str, expanded_text: Option<&str>, is_prefix: bool) -> Option<Self> {
@@ -65,7 +80,7 @@ impl TermMatcher {
         let variants =
             variants.into_iter().map(|(token_indexes, word)| Variant { token_indexes, word: create_range(&word) });
         let tokens = token_parts.iter().map(create_token).collect();
-        let matcher = Self { ranges: Vec::new(), tokens, variants: variants.collect() };
+        let matcher = Self { ranges: Vec::new(), tokens, variants: variants.collect(), field_ranges: Vec::new() };
 
         let (token_index, scanned_words) = matcher.choose_scanned_words()?;
         let mut ranges = Vec::from_iter(scanned_words.into_iter().chain(matcher.list_variants(token_index)).cloned());
@@ -94,7 +109,8 @@ impl TermMatcher {
         let convert_range = |TermRange { start, end }: &TermRange| {
             start.to_row_term()..if end.exceeds_row() { end.to_row_term().into_successor() } else { end.clone() }
         };
-        self.ranges.iter().map(convert_range).collect()
+        let overflow_range = (!self.field_ranges.is_empty()).then(|| create_overflow_term().into_prefix_range());
+        self.ranges.iter().map(convert_range).chain(overflow_range).collect()
     }
 
     /// Returns the term under which a record with the ascending `terms` is listed, or `None` if it does not match.

@@ -6,6 +6,8 @@ use super::TermRange;
 use super::extraction::parse_text;
 use super::text::append_folded;
 
+/// Only a field of an index on several has it.
+const NULL_TAG: u8 = 0;
 const BOOLEAN_TAG: u8 = 1;
 const NUMBER_TAG: u8 = 2;
 const STRING_TAG: u8 = 3;
@@ -22,6 +24,11 @@ pub(crate) trait TermEncoding: Sized {
     fn from_text(text: &str, matching: TextMatching) -> Self;
 
     fn from_folded(text: &str) -> Self;
+
+    fn create_null() -> Self;
+
+    /// Returns the number of leading bytes that every term of this type has.
+    fn get_fixed_size(&self) -> usize;
 
     /// Returns `None` unless this is the term of a string.
     fn as_text(&self) -> Option<&str>;
@@ -62,6 +69,19 @@ impl TermEncoding for IndexTerm {
 
     fn from_folded(text: &str) -> Self {
         Self::from_text(text, TextMatching::Exact)
+    }
+
+    fn create_null() -> Self {
+        Self(vec![NULL_TAG])
+    }
+
+    fn get_fixed_size(&self) -> usize {
+        let payload_size = match self.0.first() {
+            Some(&BOOLEAN_TAG) => size_of::<bool>(),
+            Some(&NUMBER_TAG) => size_of::<f64>() + size_of::<i128>(),
+            _ => 0,
+        };
+        self.0.len().min(1 + payload_size)
     }
 
     fn as_text(&self) -> Option<&str> {

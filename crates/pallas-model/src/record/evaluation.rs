@@ -16,6 +16,7 @@ use super::placeholders::is_superseded_completion;
 use super::provenance::Reader;
 use super::replay::KeyState;
 use super::untagged_producers::InheritedWrites;
+use super::validation::needs_format_level_5;
 use super::{MAX_RECORD_BYTES, validate_change};
 use crate::panic_guard::catch_panic;
 
@@ -127,7 +128,13 @@ impl<'a, L: LogReader + ?Sized> Evaluator<'a, L> {
         if is_superseded_completion(admitted, read_state)? {
             return Ok(Some(Outcome::Conflict));
         }
-        let is_valid = |change: &Change| validate_change(&change.key, change.operation, &change.value).is_ok();
+        // A salvaged write has taken effect in a branch whose format level the site has reached.
+        let is_below_level_5 = matches!(admitted.authorization.rules, Rules::V0_3 | Rules::V0_4)
+            && admitted.authorization.overwriting_indexes.is_empty();
+        let is_valid = |change: &Change| {
+            validate_change(&change.key, change.operation, &change.value).is_ok()
+                && !(is_below_level_5 && needs_format_level_5(change))
+        };
         Ok((catch_panic(|| changes.iter().all(is_valid)) != Some(true)).then_some(Outcome::Conflict))
     }
 

@@ -3,8 +3,8 @@
 use indexmap::IndexMap;
 use pallas_codec::entry::{Operation, RecordKey};
 use pallas_wire::collection::{CHUNK_COLLECTION, INDEX_COLLECTION, is_reserved_collection};
-use pallas_wire::index::IndexDefinition;
-use pallas_wire::write::MAX_WRITE_BYTES;
+use pallas_wire::index::{IndexDefinition, TextMatching};
+use pallas_wire::write::{Change, MAX_WRITE_BYTES};
 use serde_json::value::RawValue;
 
 use super::decimal::Decimal;
@@ -12,6 +12,7 @@ use super::decimal::Decimal;
 pub const MAX_COLLECTION_BYTES: usize = 128;
 pub const MAX_ID_BYTES: usize = 512;
 const MAX_FIELD_BYTES: usize = 256;
+const MAX_INDEX_FIELDS: usize = 8;
 
 /// The limit on nested objects and arrays in a value. It bounds the recursion of `patch`.
 pub const MAX_NESTING_DEPTH: usize = 512;
@@ -79,10 +80,27 @@ pub fn parse_index_definition(json: &[u8]) -> Result<IndexDefinition, InvalidCha
     if is_reserved_collection(&definition.collection) {
         return Err(invalid(format!("collection {} is reserved", definition.collection)));
     }
-    if definition.field.len() > MAX_FIELD_BYTES || definition.field.split('.').any(str::is_empty) {
-        return Err(invalid(format!("field must be member names joined by dots, {MAX_FIELD_BYTES} bytes at most")));
+    definition.iter_fields().try_for_each(validate_field).map_err(invalid)?;
+    if definition.iter_fields().count() > MAX_INDEX_FIELDS {
+        return Err(invalid(format!("an index has at most {MAX_INDEX_FIELDS} fields")));
+    }
+    if definition.has_several_fields() && definition.text == TextMatching::Words {
+        return Err(invalid("a `words` index has one field".into()));
     }
     Ok(definition)
+}
+
+pub(crate) fn validate_field(field: &str) -> Result<(), String> {
+    if field.len() > MAX_FIELD_BYTES || field.split('.').any(str::is_empty) {
+        return Err(format!("field must be member names joined by dots, {MAX_FIELD_BYTES} bytes at most"));
+    }
+    Ok(())
+}
+
+/// Returns whether `change` defines an index on several fields, which a server of release 0.4 logs as a conflict.
+pub(super) fn needs_format_level_5(change: &Change) -> bool {
+    change.key.collection == INDEX_COLLECTION
+        && parse_index_definition(&change.value).is_ok_and(|definition| definition.has_several_fields())
 }
 
 fn validate_object(operation: Operation, value: &[u8]) -> Result<(), InvalidChange> {

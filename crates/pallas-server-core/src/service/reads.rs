@@ -3,9 +3,11 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use pallas_wire::client_message::{ClientReply, ReadAnswer, ReadRefusal, ReadRequest};
+use pallas_wire::compatibility::Release;
 use pallas_wire::ids::ConnectionId;
+use pallas_wire::index::IndexDefinition;
 use pallas_wire::message::measure_client_bytes;
-use pallas_wire::query::Query;
+use pallas_wire::query::{Query, QueryError, QueryResult};
 use pallas_wire::simulation::{Mutation, RareState};
 
 use super::authorization::{is_query_permitted, is_result_permitted};
@@ -116,9 +118,14 @@ impl Reads {
         roster: &Roster,
         connection: ConnectionId,
         read_id: u64,
-        answer: ReadAnswer,
+        mut answer: ReadAnswer,
     ) {
         let Some(session) = context.sessions.get(&connection) else { return self.release_slot(connection) };
+        let index = answer.answer.result.as_ref().ok().and_then(QueryResult::get_index);
+        if session.peer.release < Release::V0_5 && index.is_some_and(IndexDefinition::has_several_fields) {
+            let reason = "an index on several fields needs release 0.5; upgrade this device";
+            answer.answer.result = Err(QueryError::Invalid(reason.into()));
+        }
         let result = match &answer.answer.result {
             Ok(result) if !is_result_permitted(&session.peer.access, result) => Err(ReadRefusal::Forbidden),
             Ok(result) if context.is_link_saturated && measure_client_bytes(result) > LARGE_ANSWER_BYTES => {

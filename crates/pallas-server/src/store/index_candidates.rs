@@ -1,6 +1,6 @@
 //! The candidates that one block contributes to a secondary index. They depend on no other block.
 
-use pallas_codec::entry::{LogEntry, Operation};
+use pallas_codec::entry::LogEntry;
 use pallas_model::index::IndexEvaluation;
 use pallas_wire::index::{IndexCursor, IndexDefinition, IndexTerm};
 use serde::{Deserialize, Serialize};
@@ -33,15 +33,11 @@ pub(super) fn measure_row(row: &IndexCursor) -> usize {
 }
 
 /// Returns the terms that `entry` gave its record, or `None` if only the record's state shows them.
-///
-/// A `put` or `patch` holds the field's whole new value, unless that is external. An `increment` does not.
 pub(super) fn find_entry_terms(definition: &IndexDefinition, entry: &LogEntry) -> Option<Vec<IndexTerm>> {
     if entry.key.collection != definition.collection || !entry.outcome.is_effective() {
         return Some(Vec::new());
     }
-    let terms = definition.extract_terms(&entry.value);
-    let increments_field = entry.operation == Operation::Increment && !terms.is_empty();
-    (!increments_field && !may_have_external_value(entry)).then_some(terms)
+    definition.find_change_terms(entry.operation, &entry.value).filter(|_| !may_have_external_value(entry))
 }
 
 /// Scans `block` once, and passes each candidate to `visit` with the index of its definition in `definitions`.

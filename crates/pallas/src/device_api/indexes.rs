@@ -26,13 +26,15 @@ enum OperandType {
     String,
     Number,
     Boolean,
+    /// Any JSON text, such as the array for an index on several fields.
+    Json,
 }
 
 impl OperandType {
     fn convert_to_json(self, operand: String) -> String {
         match self {
             Self::String => Value::String(operand).to_string(),
-            Self::Number | Self::Boolean => operand,
+            Self::Number | Self::Boolean | Self::Json => operand,
         }
     }
 }

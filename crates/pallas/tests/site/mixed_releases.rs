@@ -200,6 +200,27 @@ fn new_site_has_the_current_format_level_and_admits_previous_devices() {
 
 #[test]
 #[ignore = "needs PALLAS_PREVIOUS"]
+fn the_previous_release_refuses_an_index_on_several_fields() {
+    let definition = json!({"collection": "visits", "field": ["ward", "key"]});
+    let assert_refused = |(code, error): (u16, Value), expected: &str| {
+        assert!(code == 400 && error["message"].as_str().unwrap().contains(expected), "{code} {error}");
+    };
+    let (mut site, _primary) = MixedSite::start(Release::Previous, Release::Current);
+    site.save_and_read_records();
+    assert_refused(site.devices[0].send_request("PUT", "/v1/indexes/list", &definition), "pallas site upgrade");
+
+    let (mut site, _primary) = MixedSite::start(Release::Current, Release::Current);
+    site.site.program = Release::Previous.get_program();
+    site.devices.push(site.site.start_device(""));
+    site.save_and_read_records();
+    assert_eq!(site.devices[0].send_request("PUT", "/v1/indexes/list?wait=saved", &definition).0 / 100, 2);
+    let query_index = |device: &Node| device.retry_get("/v1/indexes/list/records");
+    assert_eq!(query_index(&site.devices[0]).1["items"].as_array().unwrap().len(), site.saved_keys.len());
+    assert_refused(query_index(&site.devices[DEVICE_COUNT]), "needs release 0.5");
+}
+
+#[test]
+#[ignore = "needs PALLAS_PREVIOUS"]
 fn a_command_says_that_it_needs_a_server_of_its_release() {
     let (site, _primary) = MixedSite::start(Release::Previous, Release::Current);
     site.site.assert_command_fails("restore request --data-dir primary --output request", "its release is not this");

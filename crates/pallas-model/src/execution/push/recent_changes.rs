@@ -159,7 +159,7 @@ impl Window {
         let recent @ RecentEntry { entry, terms, .. } = &self.entries[offset];
         let (_, [previous_terms, value_terms]) = &terms[find_terms(recent).expect("the terms were just added")];
         // An erased state cannot be read, so it may have matched.
-        let may_be_selected = recent.has_erased_state || value_terms.may_match_after(entry.operation, matcher);
+        let may_be_selected = recent.has_erased_state || value_terms.may_select_after(entry.operation, matcher);
         Ok((previous_terms.matches(matcher), may_be_selected))
     }
 

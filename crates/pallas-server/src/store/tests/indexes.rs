@@ -40,7 +40,14 @@ fn compute_matches(fixture: &Fixture, name: &str, condition: &IndexCondition) ->
 }
 
 fn assert_indexes_match_model(fixture: &Fixture) {
-    for (name, condition) in list_conditions() {
+    assert_conditions_match_model(fixture, list_conditions());
+}
+
+fn assert_conditions_match_model(
+    fixture: &Fixture,
+    conditions: impl IntoIterator<Item = (&'static str, IndexCondition)>,
+) {
+    for (name, condition) in conditions {
         let mut expected = compute_matches(fixture, name, &condition);
         for order in [SortOrder::Ascending, SortOrder::Descending] {
             let actual = read_all_pages!(fixture, Matches, |after| {
@@ -64,8 +71,12 @@ fn create_indexed_fixture(seed: u64) -> Fixture {
 fn matches_the_model_through_seals_merges_and_rebuilds() {
     for seed in 0..4 {
         let mut fixture = create_indexed_fixture(seed);
+        let definition = r#"{"collection":"patients","field":["name","count"]}"#;
+        fixture.apply_write([create_change(INDEX_COLLECTION, "both", Operation::Put, definition)]);
         for _ in 0..15 {
             assert_indexes_match_model(&fixture);
+            let ranges = [None, Some("[null, 1]".into())].map(|min| ("both", IndexCondition::Range { min, max: None }));
+            assert_conditions_match_model(&fixture, ranges);
             fixture.run_random_step();
         }
         assert!(compute_matches(&fixture, "name", &IndexCondition::Prefix("an".into())).len() > 5);

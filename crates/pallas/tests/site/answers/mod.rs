@@ -4,6 +4,7 @@ mod access;
 mod conflicts;
 mod large_edits;
 mod lists;
+mod reports;
 
 use serde_json::{Value, json};
 

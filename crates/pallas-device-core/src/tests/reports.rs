@@ -1,0 +1,249 @@
+//! Compares the queries of an index on several fields with a naive model, online and offline.
+
+use std::cmp::Ordering;
+use std::collections::BTreeMap;
+
+use itertools::Itertools;
+use pallas_codec::entry::Operation::{Delete, Increment, Patch, Put};
+use pallas_codec::entry::RecordKey;
+use pallas_model::record::apply_operation;
+use pallas_wire::collection::INDEX_COLLECTION;
+use pallas_wire::index::IndexCondition;
+use pallas_wire::query::{Query, Selection, SortOrder};
+use pallas_wire::write::Change;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use serde_json::{Value, json};
+
+use super::fixture::{COLLECTION, Fixture, create_change};
+use crate::{ReadOutput, ReadValue, Source};
+
+const FIELDS: [&str; 3] = ["ward", "status", "stay.date"];
+
+/// The records that the device must show, by id.
+type Records = BTreeMap<String, Value>;
+
+/// Equality on the first fields, and a range on the next.
+#[derive(Debug)]
+struct Condition {
+    leading_values: Vec<Value>,
+    min: Value,
+    max: Value,
+}
+
+fn choose_scalar(rng: &mut impl Rng, field_index: usize) -> Value {
+    let values = match field_index {
+        0 => json!([3, 3, 3, -1, 30, true]),
+        1 => json!(["in", "in", "IN", "", "in\u{1}", "inside", null]),
+        _ => json!(["2026-01", "2026-01-05", "2026-02", 7, 7.5, null]),
+    };
+    values.as_array().unwrap().choose(rng).unwrap().clone()
+}
+
+fn create_random_change(rng: &mut impl Rng) -> Change {
+    let id = format!("p{}", rng.random_range(0..40));
+    let operation = *[Put, Put, Patch, Patch, Patch, Increment, Delete].choose(rng).unwrap();
+    let [ward, status, date] = [0, 1, 2].map(|index| match rng.random_bool(0.1) {
+        true => json!([choose_scalar(rng, index), choose_scalar(rng, index)]),
+        false => choose_scalar(rng, index),
+    });
+    let mut value = match operation {
+        Delete => Value::Null,
+        Increment => json!({"ward": ([27, -27, 4].choose(rng)), "cents": 5}),
+        Put | Patch => {
+            json!({"ward": ward, "status": status, "stay": {"date": date}, "cents": rng.random_range(-50..900)})
+        }
+    };
+    if let Some(members) = value.as_object_mut() {
+        members.retain(|_, _| rng.random_bool(if operation == Put { 0.9 } else { 0.4 }));
+    }
+    create_change(&id, operation, value)
+}
+
+fn apply_change(records: &mut Records, change: &Change) {
+    let current = records.get(&change.key.id).map(|value| value.to_string().into());
+    match apply_operation(current.as_ref(), change.operation, &change.value) {
+        Ok(Some(value)) => _ = records.insert(change.key.id.clone(), serde_json::from_slice(&value).unwrap()),
+        Ok(None) => _ = records.remove(&change.key.id),
+        Err(_) => {}
+    }
+}
+
+fn compare_values(left: &Value, right: &Value) -> Ordering {
+    let create_key = |value: &Value| {
+        (value.as_str().map(str::to_lowercase), value.as_f64().map(|n| (n * 2.0) as i64), value.as_bool())
+    };
+    create_key(left).cmp(&create_key(right))
+}
+
+/// Returns the distinct values of a field in ascending order, or null.
+fn list_values(record: &Value, field: &str) -> Vec<Value> {
+    let value = field.split('.').fold(record, |value, name| &value[name]);
+    let mut values = value.as_array().cloned().unwrap_or(vec![value.clone()]);
+    values.retain(|value| !value.is_null());
+    values.sort_by(compare_values);
+    values.dedup_by(|left, right| compare_values(left, right).is_eq());
+    if values.is_empty() { vec![Value::Null] } else { values }
+}
+
+impl Condition {
+    fn create_random(rng: &mut impl Rng, first_value: Option<Value>) -> Self {
+        let last_index = rng.random_range(0..FIELDS.len());
+        let mut leading_values = Vec::from_iter((0..=last_index).map(|index| choose_scalar(rng, index)));
+        let is_range = rng.random_bool(0.5) && (last_index > 0 || first_value.is_none());
+        first_value.into_iter().for_each(|value| leading_values[0] = value);
+        let min = leading_values.pop().unwrap();
+        let max = if is_range { choose_scalar(rng, last_index) } else { min.clone() };
+        Self { leading_values, min, max }
+    }
+
+    fn to_index_condition(&self) -> IndexCondition {
+        let format_operand = |last| Value::from_iter(self.leading_values.iter().chain([last]).cloned()).to_string();
+        match self.min == self.max {
+            true => IndexCondition::Equal(format_operand(&self.min)),
+            false => {
+                IndexCondition::Range { min: Some(format_operand(&self.min)), max: Some(format_operand(&self.max)) }
+            }
+        }
+    }
+
+    /// Returns the lowest values of each field of `record` that match.
+    fn find_row(&self, record: &Value) -> Option<Vec<Value>> {
+        let find_value = |(index, field)| {
+            list_values(record, field).into_iter().find(|value| match self.leading_values.get(index) {
+                Some(expected) => compare_values(value, expected).is_eq(),
+                None if index > self.leading_values.len() => true,
+                None => compare_values(&self.min, value).is_le() && compare_values(value, &self.max).is_le(),
+            })
+        };
+        FIELDS.into_iter().enumerate().map(find_value).collect()
+    }
+
+    fn list_ids(&self, records: &Records) -> Vec<String> {
+        let rows = records.iter().filter_map(|(id, record)| Some((self.find_row(record)?, id.clone())));
+        let compare_rows = |left: &[Value], right: &[Value]| {
+            left.iter().zip(right).fold(Ordering::Equal, |order, (left, right)| order.then(compare_values(left, right)))
+        };
+        rows.sorted_by(|left, right| compare_rows(&left.0, &right.0)).map(|(_, id)| id).collect()
+    }
+}
+
+fn define_index(fixture: &mut Fixture, name: &str, field: Value) {
+    let key = RecordKey { collection: INDEX_COLLECTION.into(), id: name.into() };
+    fixture.server.save_change(Change::new(key, Put, json!({"collection": COLLECTION, "field": field}).to_string()));
+}
+
+/// Offline, an answer is older than its subscription if an own edit applies to an older copy from outside it.
+fn is_current(fixture: &Fixture, output: &ReadOutput) -> bool {
+    let subscriptions = fixture.client.list_subscriptions();
+    let is_as_new = subscriptions.iter().all(|subscription| subscription.position <= Some(output.position));
+    output.is_complete && (output.source != Source::Local || is_as_new)
+}
+
+/// Returns the ids of all pages, or `None` if one is not current.
+fn list_all_pages(fixture: &mut Fixture, condition: IndexCondition, order: SortOrder) -> Option<Vec<String>> {
+    let (mut ids, mut after) = (Vec::new(), None);
+    loop {
+        let query = Query::Index { name: "list".into(), condition: condition.clone(), after, limit: 3, order };
+        let output = fixture.read_output(query).unwrap();
+        let is_current = is_current(fixture, &output);
+        let ReadValue::Records(page) = output.value else { panic!("unexpected result {:?}", output.value) };
+        is_current.then_some(())?;
+        ids.extend(page.items.into_iter().map(|record| record.id));
+        let Some(next) = page.next else { return Some(ids) };
+        after = Some(next.parse().unwrap());
+    }
+}
+
+/// Runs random writes of two devices, and calls `check_query` between them, online and offline. It returns whether the
+/// answer was current and not empty.
+fn run_model(mut check_query: impl FnMut(&mut Fixture, &Records, &Condition) -> bool) {
+    let mut answer_counts = [0; 2];
+    for seed in 0..48 {
+        let (mut fixture, rng) = (Fixture::create_online(), &mut ChaCha8Rng::seed_from_u64(seed));
+        fixture.server.needs_level_4 = true;
+        fixture.storage.slice_row_count = Some(rng.random_range(2..9));
+        define_index(&mut fixture, "list", json!(FIELDS));
+        define_index(&mut fixture, "ward", json!("ward"));
+        let select_ward =
+            |name: &str| Selection::Index { name: name.into(), condition: IndexCondition::Equal("3".into()) };
+        let selections = [
+            Some(Selection::Prefix { collection: COLLECTION.into(), prefix: String::new() }),
+            Some(select_ward("list")),
+            Some(select_ward("ward")),
+            None,
+        ];
+        let selection = selections[seed as usize % selections.len()].clone();
+        let first_value = matches!(selection, Some(Selection::Index { .. })).then(|| json!(3));
+        fixture.client.set_subscription(&mut fixture.storage, "ward", selection.clone()).unwrap();
+        let (mut records, mut pending_changes) = (Records::new(), Vec::new());
+        for round in 0..6 {
+            // The other device's writes precede those that this one has made offline.
+            for _ in 0..if round == 0 { 80 } else { 15 } {
+                let change = create_random_change(rng);
+                apply_change(&mut records, &change);
+                fixture.server.save_change(change);
+            }
+            pending_changes.drain(..).for_each(|change| apply_change(&mut records, &change));
+            fixture.connect();
+            fixture.exchange_messages();
+            if rng.random() {
+                fixture.seal_log();
+            }
+            let is_offline = selection.is_some() && rng.random();
+            if is_offline {
+                fixture.disconnect();
+            }
+            if is_offline && rng.random() {
+                fixture.restart();
+            }
+            let mut shown_records = records.clone();
+            for _ in 0..8 {
+                let change = create_random_change(rng);
+                apply_change(&mut shown_records, &change);
+                fixture.submit_changes(vec![change.clone()]).unwrap();
+                pending_changes.push(change);
+                let condition = Condition::create_random(rng, first_value.clone());
+                answer_counts[usize::from(is_offline)] +=
+                    usize::from(check_query(&mut fixture, &shown_records, &condition));
+            }
+            if !is_offline {
+                records = shown_records;
+                pending_changes.clear();
+            }
+        }
+    }
+    assert!(answer_counts.iter().all(|&count| count > 200), "too few answers online and offline: {answer_counts:?}");
+}
+
+#[test]
+fn the_pages_of_an_index_on_several_fields_equal_those_of_a_naive_model() {
+    run_model(|fixture, records, condition| {
+        let order = *[SortOrder::Ascending, SortOrder::Descending].choose(&mut fixture.rng).unwrap();
+        let Some(mut ids) = list_all_pages(fixture, condition.to_index_condition(), order) else { return false };
+        if order == SortOrder::Descending {
+            ids.reverse();
+        }
+        assert_eq!(ids, condition.list_ids(records), "{condition:?}");
+        !ids.is_empty()
+    });
+}
+
+#[test]
+fn a_record_whose_arrays_have_too_many_combinations_is_found_last() {
+    let mut fixture = Fixture::create_online();
+    define_index(&mut fixture, "list", json!(["x", "y", "z"]));
+    let numbers = Vec::from_iter(0..2000);
+    fixture.server.save_change(create_change("arrays", Put, json!({"x": numbers, "y": numbers, "z": numbers})));
+    fixture.server.save_change(create_change("scalars", Put, json!({"x": 5, "y": 1999})));
+    super::subscriptions::subscribe_to_prefix(&mut fixture, "");
+    fixture.exchange_messages();
+    for _ in 0..2 {
+        let mut list_ids =
+            |operand: &str| list_all_pages(&mut fixture, IndexCondition::Equal(operand.into()), SortOrder::Ascending);
+        assert_eq!(list_ids("[5, 1999]").unwrap(), ["scalars", "arrays"]);
+        assert_eq!(list_ids("[5, 1999, null]").unwrap(), ["scalars"]);
+        fixture.disconnect();
+    }
+}

@@ -1,0 +1,56 @@
+//! Indexes on several fields.
+
+use serde_json::{Value, json};
+
+use super::{create_subscription, list_ids, save_request, set_suspended};
+use crate::harness::{Node, Site};
+
+const ADMITTED: &str = r#"type=json&equal=[3,"admitted"]"#;
+
+fn save_cards(device: &Node) {
+    let definition = json!({"collection": "cards", "field": ["ward", "status", "since"]});
+    assert_eq!(save_request(device, "PUT", "/v1/indexes/list", &definition)["outcome"], "applied");
+    for (id, card) in [
+        ("a", json!({"ward": 3, "status": "admitted", "since": "2026-03-01"})),
+        ("b", json!({"ward": 3, "status": "Admitted", "since": "2026-01-15"})),
+        ("c", json!({"ward": 3, "status": "discharged", "since": "2026-02-01"})),
+        ("d", json!({"ward": 4, "status": "admitted", "since": "2026-02-02"})),
+        ("e", json!({"ward": 3, "status": "admitted"})),
+    ] {
+        device.save_write("PUT", &format!("cards/{id}"), &card);
+    }
+}
+
+fn list_cards(device: &Node, parameters: &str) -> Vec<Value> {
+    list_ids(device, &format!("/v1/indexes/list/records?limit=2&{parameters}"))
+}
+
+#[test]
+fn a_ward_list_follows_edits_of_single_fields_online_offline_and_after_a_rebuild() {
+    let (mut site, mut server, devices) = Site::start(8);
+    let (author, reader) = (&devices[0], &devices[1]);
+    save_cards(author);
+    create_subscription(reader, "ward", &json!({"index": "list", "equal": [3]}));
+    assert_eq!(list_cards(author, ADMITTED), ["e", "b", "a"]);
+    assert_eq!(list_cards(author, r#"type=json&min=[3,"admitted","2026-02"]"#), ["a"]);
+    for parameters in ["equal=[3,4,5,6]", "equal=[]", "min=[3,1]&max=[4,1]"] {
+        let (code, error) = author.send_get(&format!("/v1/indexes/list/records?type=json&{parameters}"));
+        assert_eq!((code, &error["error"]), (400, &json!("invalid_request")), "{parameters}");
+    }
+
+    server.wait_until_sealed();
+    author.save_write("PATCH", "cards/d", &json!({"ward": 3}));
+    assert_eq!(list_cards(reader, ADMITTED), ["e", "b", "d", "a"]);
+    set_suspended(reader, true);
+    reader.enqueue_write("PATCH", "cards/c", &json!({"status": "admitted"}));
+    let write_id = reader.enqueue_write("PATCH", "cards/e", &json!({"since": "2026-04-01"}));
+    let expected = ["e", "a", "d", "c", "b"];
+    assert_eq!(list_cards(reader, &format!("{ADMITTED}&order=descending")), expected);
+
+    set_suspended(reader, false);
+    reader.wait_until_saved(&write_id);
+    server.wait_until_sealed();
+    server.kill();
+    let _spare = site.start_spare("spare");
+    assert_eq!(list_cards(&devices[2], &format!("{ADMITTED}&order=descending&consistency=confirmed")), expected);
+}
