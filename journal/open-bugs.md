@@ -35,7 +35,6 @@ these by reading or saw them once, and none has a test.
 - With `--erasures`, the simulator's seed 2285 once failed rule A2. That check now lets any holder's fragment go down to k + f, and the check of erased chunks accepts an erasure of any record. Both are weaker than their reasons need.
 - The simulator judges uploads less strictly than records. `checks/history.rs` skips the checks of duplicates, of false losses and of rule I4 for all writes of attachments, although only the server's own need that. It checks rules A1 and A4 only before a forced recovery, and accepts a cancelled write's original without a crash. `checks/erasure.rs` takes the product's `ErasureIndex` as its oracle for attachments.
 - After many revocations, a write and its seal cost seven voters 43 kB instead of 18 kB in one of three runs, on a loaded machine.
-- `flood_loses_no_sealed_write_and_no_write_of_a_surviving_author` once failed its set-up at a load average of 160, because a phone had replaced a tablet in the ensemble.
 
 No fix was tried for these known issues:
 

@@ -80,9 +80,10 @@ fn wait_for_visit_count(reader: &Node, expected: usize) {
     );
 }
 
-#[test]
-fn flood_loses_no_sealed_write_and_no_write_of_a_surviving_author() {
-    let (mut site, mut primary, mut tablets) = Site::start_with_server_arguments(TABLET_COUNT, SERVER_ARGUMENTS);
+/// Returns the site, its server, tablets and phones, and the position between their sealed and unsealed writes. Returns
+/// `None` if a phone has replaced a tablet that a busy machine has stalled, because the flood must take both sets whole.
+fn start_site_before_flood() -> Option<(Site, Node, [Vec<Node>; 2], Value)> {
+    let (mut site, primary, tablets) = Site::start_with_server_arguments(TABLET_COUNT, SERVER_ARGUMENTS);
     for tablet in &tablets {
         assert_eq!(tablet.send_request("POST", "/v1/host", &json!({"charging": true})).0, 200);
     }
@@ -98,8 +99,15 @@ fn flood_loses_no_sealed_write_and_no_write_of_a_surviving_author() {
     save_visits("unsealed", &phones);
     let (status, tablet_names) = (primary.get_status(), Vec::from_iter(tablets.iter().map(|node| node.name.clone())));
     assert_eq!(status["sealed_position"], sealed_position);
-    assert_eq!(list_names(&status["voters"]), tablet_names);
-    assert_eq!(list_names(&status["ensemble"]), tablet_names);
+    let has_only_tablets = ["voters", "ensemble"].iter().all(|set| list_names(&status[set]) == tablet_names);
+    has_only_tablets.then_some((site, primary, [tablets, phones], sealed_position))
+}
+
+#[test]
+fn flood_loses_no_sealed_write_and_no_write_of_a_surviving_author() {
+    let (mut site, mut primary, [mut tablets, phones], sealed_position) =
+        (0..3).find_map(|_| start_site_before_flood()).expect("phones replace the tablets in every site");
+    let tablet_names = Vec::from_iter(tablets.iter().map(|node| node.name.clone()));
 
     primary.kill();
     tablets.iter_mut().for_each(Node::kill);
