@@ -9,6 +9,9 @@ The question for several machines: does the camp preload, rebuild and settle at 
 lacks the memory. Each camp took six virtual machines of 5 to 8 cores: the link and the load, the two servers, and three for the devices. The other
 benchmarks were a second question, because each needs 8 idle cores; they had one such machine each. The machines' processors may differ by a factor of two.
 
+A third question needs two idle machines of 8 cores for an hour: do the import and the merge by key range stay linear at 60 GB, and what does that merge cost a site in service?
+A fourth repeats the rows, the camp and each policy at full size after the next changes to the link.
+
 ### The link's rows
 
 `reference.toml` without its later events and with a name index, seeds 62011 to 62013 on one preload. The build had the slots for long packets, but not the
