@@ -1,5 +1,6 @@
 //! Divides a device's space between its tables (rule B1), and decides when to report it to the server.
 
+use pallas_wire::attachment::ATTACHMENT_CHUNK_BYTES;
 use pallas_wire::holder_message::HolderResponse;
 
 use crate::storage::{Storage, Table};
@@ -20,6 +21,9 @@ const MIN_RECOVERY_BYTES: u64 = 256 << 10;
 /// Holds a page and the root of a small manifest, which even the smallest seal needs.
 const MIN_SEAL_BYTES: u64 = 6 << 10;
 
+/// Both copies of the row of one chunk, and of that of its background upload.
+const CHUNK_ROW_BYTES: u64 = 2 * (ATTACHMENT_CHUNK_BYTES as u64 + (2 << 10));
+
 /// A figure is reported again once it has changed by this fraction.
 const REPORT_CHANGE_DIVISOR: u64 = 16;
 
@@ -30,7 +34,7 @@ pub struct SpaceUsage {
     pub cap_bytes: u64,
     pub free_bytes: u64,
     pub outbox_bytes: u64,
-    /// The attachments that wait for their upload or their seal. They take at most half of the outbox's share.
+    /// The attachments that wait for their upload or their seal. They take only their part of the outbox's share.
     pub content_bytes: u64,
     pub tail_bytes: u64,
     /// Evictable and subscribed records.
@@ -67,16 +71,16 @@ impl SpaceUsage {
             Table::Fragments | Table::FragmentStamps => seal_bytes + shared_bytes,
             Table::Outbox | Table::IdempotencyKeys | Table::Receipts => outbox_bytes + shared_bytes,
             Table::Content => {
-                outbox_bytes.min((self.get_outbox_share_bytes() / 2).saturating_sub(self.content_bytes)) + shared_bytes
+                outbox_bytes.min(self.get_content_share_bytes().saturating_sub(self.content_bytes)) + shared_bytes
             }
             Table::Subscribed => cache_bytes + shared_bytes,
             Table::Cache => cache_bytes,
         }
     }
 
-    /// Returns what counts against the outbox's share. However much content waits, the other half is left to records.
+    /// Returns what counts against the outbox's share. However much content waits, half of [`OUTBOX_PERCENT`] is left to records.
     pub fn sum_charged_outbox_bytes(&self) -> u64 {
-        self.outbox_bytes + self.content_bytes.min(self.get_outbox_share_bytes() / 2)
+        self.outbox_bytes + self.content_bytes.min(self.get_content_share_bytes())
     }
 
     /// Returns the space that the outbox has taken beyond its share, and returns when it drains.
@@ -94,7 +98,13 @@ impl SpaceUsage {
     }
 
     pub fn get_outbox_share_bytes(&self) -> u64 {
-        self.get_share_bytes(OUTBOX_PERCENT)
+        self.get_share_bytes(OUTBOX_PERCENT) / 2 + self.get_content_share_bytes()
+    }
+
+    /// An upload proceeds only if one chunk fits, so the share holds one whenever [`OUTBOX_PERCENT`] of the cap does.
+    fn get_content_share_bytes(&self) -> u64 {
+        let share_bytes = self.get_share_bytes(OUTBOX_PERCENT);
+        (share_bytes / 2).max(if share_bytes >= CHUNK_ROW_BYTES { CHUNK_ROW_BYTES } else { 0 })
     }
 
     fn get_share_bytes(&self, percent: u64) -> u64 {

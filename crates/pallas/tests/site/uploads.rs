@@ -113,6 +113,16 @@ async fn a_refused_attachment_frees_the_outbox() {
 }
 
 #[test]
+fn an_online_upload_exceeds_a_small_cap_although_fragments_fill_the_store() {
+    let (mut site, _primary, devices) = Site::start_with_server_arguments(9, "--seal-interval 1s");
+    let author = site.start_device("--storage-cap 4MB");
+    author.save_write("PUT", "scans/a", &json!({}));
+    let photo = generate_photo(6_000_000);
+    author.save_attachment("scans/a/attachments/large", photo.clone());
+    assert!(devices[0].read_attachment("scans/a/attachments/large") == Some(photo));
+}
+
+#[test]
 fn an_attachment_is_hidden_exactly_while_its_record_is_deleted() {
     let (_site, _primary, devices) = Site::start(7);
     let (device, other) = (&devices[0], &devices[1]);
