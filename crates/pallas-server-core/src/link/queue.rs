@@ -20,7 +20,10 @@ pub enum Class {
     /// Backlogs of records, large writes and imports.
     Backlog,
     Subscription,
+    /// Uploads and downloads. A device's later writes may wait for them.
     Attachment,
+    /// The stripes that a serving server has left on the devices.
+    Copy,
     /// Seals, merges, repair, drills and a standby's prefetch.
     Maintenance,
 }

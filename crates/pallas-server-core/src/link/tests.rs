@@ -4,8 +4,8 @@ use super::*;
 
 const RUN_DURATION: Duration = Duration::from_secs(30);
 const ROUND_TRIP: Duration = Duration::from_millis(20);
-const CLASSES: [Class; 5] =
-    [Class::Interactive, Class::Backlog, Class::Subscription, Class::Attachment, Class::Maintenance];
+const CLASSES: [Class; 6] =
+    [Class::Interactive, Class::Backlog, Class::Subscription, Class::Attachment, Class::Copy, Class::Maintenance];
 
 /// Returns the share of one cell that each of `classes` gets, if all of them always have data and poll in that order.
 fn measure_shares(classes: &[Class], queue_delay: Duration) -> Vec<f64> {

@@ -22,7 +22,7 @@ impl FetchReason {
     pub(super) fn get_link_class(self) -> Class {
         match self {
             Self::Rebuild | Self::Read => Class::Interactive,
-            Self::Copy => Class::Attachment,
+            Self::Copy => Class::Copy,
             Self::Repair | Self::Salvage | Self::Drill | Self::Prefetch => Class::Maintenance,
         }
     }

@@ -43,7 +43,7 @@ fn get_min_share(class: Class) -> f64 {
     match class {
         Class::Succession | Class::Interactive | Class::Backlog => 0.1,
         Class::Subscription | Class::Attachment => 0.08,
-        Class::Maintenance => 0.05,
+        Class::Copy | Class::Maintenance => 0.05,
     }
 }
 

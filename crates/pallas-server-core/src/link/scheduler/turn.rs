@@ -55,7 +55,7 @@ impl TurnRequest {
         let urgency = match class {
             Class::Succession => Urgency::Critical,
             Class::Interactive | Class::Backlog => Urgency::Foreground,
-            Class::Subscription | Class::Attachment | Class::Maintenance => Urgency::Background,
+            Class::Subscription | Class::Attachment | Class::Copy | Class::Maintenance => Urgency::Background,
         };
         Self {
             holder,
