@@ -35,12 +35,6 @@ fn a_rekey_does_not_repeat_its_step_on_a_full_site() {
 }
 
 #[test]
-#[should_panic(expected = "the status says that work is being saved, but no offered write is")]
-fn the_status_reports_each_stall_of_saving() {
-    assert_eq!(run_seed(1_786, Options::default()).violations, [].into());
-}
-
-#[test]
 fn no_seal_splits_a_bundle_whose_successor_lacks_space() {
     assert_eq!(run_seed(313_214_471, Options::default()).violations, [].into());
 }
@@ -71,9 +65,12 @@ fn a_salvaged_marker_keeps_a_put_that_follows_each_erasure() {
 }
 
 #[test]
-#[should_panic(expected = "timeout while waiting until a server is serving")]
-fn a_spare_needs_no_excluded_device_for_unsealed_content() {
-    assert_eq!(run_seed(3_140, Options { is_flood_forced: true, ..Options::default() }).violations, [].into());
+fn uploads_beside_erasures_and_forced_recoveries_cause_no_violation() {
+    let options = Options { is_upload_forced: true, is_erasure_forced: true, ..Options::default() };
+    assert_eq!(
+        run_seeds(0..30, |seed| run_seed(seed, Options { is_flood_forced: seed % 2 == 0, ..options })).violations,
+        [].into()
+    );
 }
 
 #[test]

@@ -162,6 +162,7 @@ pub enum RareState {
     UnusedContentDropped,
     UnsealedContentPulled,
     TailCutAtLostContent,
+    WeakContentSealed,
     ContentSalvaged,
     BackgroundUploadCompleted,
     AuditFoundLoss,

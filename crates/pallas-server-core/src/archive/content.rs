@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use pallas_codec::hash::Hash;
 use pallas_wire::content::{ContentChunk, ContentReference};
-use pallas_wire::ids::BatchPosition;
+use pallas_wire::ids::{BatchPosition, Epoch};
+use pallas_wire::quorum::FAULT_BOUND;
 use pallas_wire::simulation::RareState;
 use pallas_wire::stripe::Stripe;
 use pallas_wire::time::Instant;
@@ -120,6 +121,18 @@ impl ContentReader {
     }
 }
 
+/// A later order would cut the log before content that it cannot read. So after a forced recovery, no write is admitted
+/// behind one of the `restored` stripes that would not survive f losses, until a seal has listed it with new holders (rule A3).
+pub(super) fn record_weak_content(context: &mut Context, epoch: Epoch, restored: &[(BatchPosition, Arc<Stripe>)]) {
+    let weak = restored.iter().filter(|(_, stripe)| {
+        epoch.generation > 0 && stripe.compute_margin(|holder| context.presence.is_online(holder)) < FAULT_BOUND as i32
+    });
+    context.state.weak_content = weak.map(|(position, stripe)| (*position, stripe.hash())).collect();
+    if !context.state.weak_content.is_empty() {
+        RareState::WeakContentSealed.record();
+    }
+}
+
 impl Archive {
     /// Queues those of `chunks` that are not placed or queued yet. The server must be serving.
     pub fn place_content(
@@ -134,6 +147,11 @@ impl Archive {
                 chunks.iter().for_each(|chunk| maintenance.content.push_chunk(chunk));
             }
         });
+    }
+
+    /// See [`record_weak_content`].
+    pub fn has_weak_content(&self) -> bool {
+        !self.state.weak_content.is_empty()
     }
 
     /// Returns whether a chunk has been placed since the last call.

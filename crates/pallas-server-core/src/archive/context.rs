@@ -3,10 +3,11 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use pallas_codec::hash::Hash;
 use pallas_codec::keyring::KeyId;
 use pallas_wire::compatibility::FormatLevel;
 use pallas_wire::holder_message::HolderRequest;
-use pallas_wire::ids::{LogPoint, Member};
+use pallas_wire::ids::{BatchPosition, LogPoint, Member};
 use pallas_wire::stripe::HolderId;
 use pallas_wire::time::Instant;
 use pallas_wire::write::AdmittedWrite;
@@ -61,6 +62,8 @@ pub(super) struct SharedState {
     pub is_readiness_outdated: bool,
     /// What a survey of the erasures has asked to log.
     pub erasure_writes: Vec<AdmittedWrite>,
+    /// The restored content that a forced recovery has left without a margin, with the batch that names it, until the seal.
+    pub weak_content: Vec<(BatchPosition, Hash)>,
     pub quarantine: Quarantine,
     pub confirmations: Confirmations,
     next_job: JobId,
@@ -119,6 +122,7 @@ impl SharedState {
             is_salvaging: false,
             is_readiness_outdated: false,
             erasure_writes: Vec::new(),
+            weak_content: Vec::new(),
             quarantine: Quarantine::default(),
             confirmations: Confirmations::default(),
             next_job: first_job,

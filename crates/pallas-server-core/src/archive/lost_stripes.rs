@@ -5,6 +5,7 @@
 
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 use std::time::Duration;
 
 use pallas_codec::entry::WritePosition;
@@ -80,17 +81,21 @@ impl Archive {
         if let Phase::Restoring(restore) = &mut self.phase {
             restore.skip_blocked_statistics(&self.state.fetcher, presence);
         }
-        let lacks_holders = |stripe: &Stripe| stripe.compute_margin(|holder| presence.is_online(holder)) < 0;
-        if self.manifest().is_some_and(|manifest| manifest.iter_required_stripes().any(|stripe| lacks_holders(stripe)))
-        {
+        if self.iter_restored_stripes().any(|stripe| stripe.compute_margin(|holder| presence.is_online(holder)) < 0) {
             presence.mark_offline_devices_lost();
         }
     }
 
     /// Returns whether no online device has a fragment of some stripe.
     pub fn has_stripe_without_holder(&self, presence: &Presence) -> bool {
-        let mut stripes = self.manifest().into_iter().flat_map(Manifest::iter_required_stripes);
+        let mut stripes = self.iter_restored_stripes();
         stripes.any(|stripe| !stripe.locations.iter().any(|location| presence.is_online(location.holder)))
+    }
+
+    /// Iterates over the stripes of the manifest, and the content that the restored tail names.
+    fn iter_restored_stripes(&self) -> impl Iterator<Item = &Arc<Stripe>> {
+        let content = self.content_reader.restored_stripes.iter().map(|(_, stripe)| stripe);
+        self.manifest().into_iter().flat_map(Manifest::iter_required_stripes).chain(content)
     }
 
     fn list_blocked_hashes(&self, presence: &Presence) -> BTreeSet<Hash> {

@@ -202,6 +202,7 @@ impl Archive {
                     for (position, stripe) in &content {
                         maintenance.content.record_logged_stripe(&mut maintenance.manifest, stripe, *position);
                     }
+                    content::record_weak_content(context, epoch, &content);
                     Phase::Serving(maintenance)
                 }
                 other => other,
@@ -530,7 +531,10 @@ impl Archive {
 
     /// Returns whether a bulk load needs the log to itself, or the committed manifest predates the loss of stripes.
     pub fn is_holding_admission(&self) -> bool {
-        matches!(&self.phase, Phase::Serving(maintenance) if maintenance.is_holding_admission() || !self.permitted_losses.is_empty())
+        matches!(&self.phase, Phase::Serving(maintenance) if maintenance.is_holding_admission()
+            || !self.permitted_losses.is_empty()
+            // The origins of a restored tail must be admitted before its seal.
+            || self.has_weak_content() && self.state.min_seal_time == Instant::default())
     }
 
     /// Records that admission is held and every admitted write has been passed to [`Self::on_saved`].

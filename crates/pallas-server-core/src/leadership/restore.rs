@@ -266,13 +266,13 @@ impl Leadership {
         let Phase::ApplyingTail { ref mut tail, raw_bytes } = self.phase else { return };
         let tail = take(tail);
         tracing::info!(epoch = u64::from(self.epoch()), "serving");
+        tail.batches.iter().for_each(|batch| context.archive.record_logged_content(batch.end.batch, &batch.writes));
         // The next manifest stores the marks.
         if self.value().has_archive_of_base()
             || !self.value().loss_reports.is_empty() && context.archive.has_stripe_without_holder(&context.presence)
         {
             context.archive.mark_absent_holders_lost(&mut context.presence);
         }
-        tail.batches.iter().for_each(|batch| context.archive.record_logged_content(batch.end.batch, &batch.writes));
         context.archive.on_serving(context.now, &mut context.presence, &mut context.link);
         context.archive.record_restored_tail(context.now, self.value(), &tail.batches);
         let mut service = Service::new(context, &self.roster, self.value(), &tail, last_writes, erasures, enrolments);
@@ -286,7 +286,7 @@ impl Leadership {
         if !tail.batches.is_empty() {
             service.record_sealable(context, tail.restore_point, raw_bytes);
         }
-        if tail.needs_seal {
+        if tail.needs_seal || context.archive.has_weak_content() {
             context.archive.request_seal(context.now, &mut context.presence, &mut context.link);
         }
         if let Some(replicator) = &mut self.replicator {

@@ -78,6 +78,8 @@ impl ContentPlacer {
     }
 
     pub(super) fn start_due_jobs(&mut self, context: &mut Context, jobs: &mut Jobs, manifest: &Manifest) {
+        // A site that cannot seal still saves records.
+        context.state.weak_content.retain(|_| !jobs.has_failed(JobKind::Seal) && !jobs.has_failed(JobKind::Manifest));
         self.queued.retain(|chunk| chunk.strong_count() > 0);
         self.unplaceable_bytes.take_if(|_| self.queued.is_empty());
         while self.running.len() < MAX_RUNNING_JOBS
@@ -151,6 +153,7 @@ impl ContentPlacer {
 
     /// Gives up the stripes whose writes were not logged, and returns whether a publication has to unlist any.
     pub(super) fn drop_unused_stripes(&mut self, context: &mut Context, sealed: BatchPosition) -> bool {
+        context.state.weak_content.retain(|&(position, _)| position > sealed);
         for stripe in self.unsealed.values_mut() {
             stripe.chunks.retain(|chunk| chunk.strong_count() > 0);
             if !stripe.chunks.is_empty() && context.is_due(stripe.expires_at) {

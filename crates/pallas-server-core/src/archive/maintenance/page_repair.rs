@@ -1,7 +1,8 @@
 //! Gives the mobile devices the older pages of the manifest before a seal is published (rule D3).
 //!
 //! They accept no register value whose pages only the stable devices hold. Without this repair, they would store a seal
-//! and release its writes from their outboxes, although none of their values leads to it.
+//! and release its writes from their outboxes, although none of their values leads to it. The same job gives new holders
+//! to the content that a forced recovery has left without a margin (rule A3).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -32,7 +33,7 @@ pub(in crate::archive) fn iter_pages_without_mobile_copy<'a>(
     pages.filter(|page| page.compute_margin(|holder| is_mobile(presence, holder)) < 0)
 }
 
-/// Returns `None` if the online devices can complete the mobile copy of no page that `is_local` accepts.
+/// Returns `None` if no content is weak, and the online devices can complete the mobile copy of no page that `is_local` accepts.
 pub(super) fn start_page_repair(
     context: &mut Context,
     jobs: &mut Jobs,
@@ -41,7 +42,8 @@ pub(super) fn start_page_repair(
 ) -> Option<JobId> {
     let mut pages = Vec::from_iter(iter_pages_without_mobile_copy(context.presence, manifest));
     // During a shortage, no device keeps its older value.
-    if pages.is_empty() || context.state.space.is_some_and(|space| space.shortage.is_some()) {
+    pages.retain(|_| context.state.space.is_none_or(|space| space.shortage.is_none()));
+    if pages.is_empty() && context.state.weak_content.is_empty() {
         return None;
     }
     let (redundancy, space_use) = (Redundancy::measure(context.presence, manifest), SpaceUse::Record);
@@ -51,10 +53,12 @@ pub(super) fn start_page_repair(
         repaired.locations.extend(planner.plan_additions(page, space_use, &BTreeSet::new()));
         is_local(page.hash()) && repaired.compute_margin(|holder| is_mobile(context.presence, holder)) >= 0
     });
-    let originals = BTreeMap::from_iter(pages.iter().map(|&page| (page.hash(), page.clone())));
-    let job = (!pages.is_empty()).then(|| jobs.create_job(context, Purpose::Repair { originals }))?;
+    let content = context.state.weak_content.iter().filter_map(|&(_, hash)| manifest.get_stripe(hash));
+    let originals = BTreeMap::from_iter(pages.into_iter().chain(content).map(|stripe| (stripe.hash(), stripe.clone())));
+    let stripes = Vec::from_iter(originals.values().map(|stripe| Stripe::clone(stripe)));
+    let job = (!stripes.is_empty()).then(|| jobs.create_job(context, Purpose::Repair { originals }))?;
     // `JobKind::Manifest` keeps the placement from queueing behind a running repair.
-    let (kind, stripes) = (JobKind::Manifest, pages.into_iter().map(|page| Stripe::clone(page)).collect());
+    let kind = JobKind::Manifest;
     jobs.placer.start_placement(Placement { job, kind, space_use, redundancy, width: Width::Full, stripes });
     Some(job)
 }

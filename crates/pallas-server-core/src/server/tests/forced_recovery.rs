@@ -1,5 +1,6 @@
 //! A flood destroys the server together with every voter and every ensemble member.
 
+mod content;
 mod identities;
 mod interruptions;
 mod orders;
