@@ -43,6 +43,9 @@ struct Arguments {
     /// Replace the data key in every seed.
     #[arg(long, global = true)]
     rekeys: bool,
+    /// Upload attachments in every seed.
+    #[arg(long, global = true)]
+    uploads: bool,
     /// Give every server two addresses.
     #[arg(long, global = true)]
     second_addresses: bool,
@@ -73,8 +76,19 @@ fn parse_seeds(text: &str) -> Result<Range<u64>, String> {
 }
 
 fn main() -> ExitCode {
-    let Arguments { command, seeds, trace, mutation, promises_only, floods, erasures, rekeys, second_addresses, jobs } =
-        Arguments::parse();
+    let Arguments {
+        command,
+        seeds,
+        trace,
+        mutation,
+        promises_only,
+        floods,
+        erasures,
+        rekeys,
+        uploads,
+        second_addresses,
+        jobs,
+    } = Arguments::parse();
     if !SUPPORTS_MUTATIONS && (mutation.is_some() || matches!(command, Some(Command::Mutations))) {
         eprintln!("error: a release build has no mutations; use `cargo run --profile simulation -p pallas-sim`");
         return ExitCode::FAILURE;
@@ -99,6 +113,7 @@ fn main() -> ExitCode {
         is_flood_forced: floods,
         is_erasure_forced: erasures,
         is_rekey_forced: rekeys,
+        is_upload_forced: uploads,
         has_second_addresses: second_addresses,
     };
     let is_success = match command {

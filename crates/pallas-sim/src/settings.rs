@@ -31,6 +31,8 @@ pub struct Options {
     pub is_erasure_forced: bool,
     /// Gives every seed rekeys, which otherwise one in seven has.
     pub is_rekey_forced: bool,
+    /// Gives every seed uploads and the space for them, which otherwise one in eight has.
+    pub is_upload_forced: bool,
     /// Gives every server two addresses, to each of which the devices connect (rule S10).
     pub has_second_addresses: bool,
 }
@@ -195,8 +197,14 @@ impl Settings {
         if seed % 4 < 2 {
             settings.archive.max_rekey_step_bytes = 2_000;
         }
+        if options.is_upload_forced {
+            (settings.fragment_capacity_bytes, settings.storage_cap_bytes) = (1 << 29..1 << 30, 1 << 20..1 << 27);
+        }
         // Content gets no share of a small store.
-        if seed % 5 < 2 && settings.has_ample_storage() && settings.storage_cap_bytes.start >= 1 << 20 {
+        if (seed % 5 < 2 || options.is_upload_forced)
+            && settings.has_ample_storage()
+            && settings.storage_cap_bytes.start >= 1 << 20
+        {
             settings.upload_count = MAX_UPLOAD_COUNT;
         }
         if seed % 2 == 1 {

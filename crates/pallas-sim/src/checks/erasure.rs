@@ -4,35 +4,36 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use pallas_codec::entry::{LogEntry, Operation, RecordKey, WriteId, WritePosition};
-use pallas_model::erasure::ErasureIndex;
 use pallas_model::record::LogReader;
 use pallas_server_core::annotation::is_generated_by_salvage;
-use pallas_wire::attachment::create_descriptor_prefix;
+use pallas_wire::attachment::is_progress_key;
 use pallas_wire::collection::{
     CHUNK_COLLECTION, ERASURE_COLLECTION, ORIGIN_COLLECTION, UNLISTED_COLLECTIONS, get_owning_collection,
 };
 use pallas_wire::erasure::ErasureMarker;
 
-use super::uploads::{IssuedUpload, is_erasable_upload_key};
 use crate::environment::{Environment, Situation};
 use crate::violation::Check;
 
 /// The operator erases records of this collection only.
 pub(crate) const ERASABLE_COLLECTION: &str = "patients";
 
-/// Yields each marker of `log` with the key that it erases.
+/// Returns whether `key` is that of a record that the operator may erase, or of a part of its attachments.
+pub(crate) fn is_erasable(key: &RecordKey) -> bool {
+    get_owning_collection(key) == ERASABLE_COLLECTION
+}
+
+/// Yields each marker of `log` with each key that it erases.
 pub(crate) fn iter_markers(log: &[LogEntry]) -> impl Iterator<Item = (&RecordKey, &LogEntry)> {
     let is_marker = |entry: &LogEntry| entry.key.collection == ERASURE_COLLECTION && entry.operation == Operation::Put;
-    log.windows(2)
-        .filter(move |pair| is_marker(&pair[1]) && pair[0].write_id == pair[1].write_id)
-        .map(|pair| (&pair[0].key, &pair[1]))
+    log.iter().enumerate().filter(move |(_, entry)| is_marker(entry)).flat_map(|(index, marker)| {
+        let deletions = log[..index].iter().rev().take_while(|entry| entry.write_id == marker.write_id);
+        deletions.map(move |deletion| (&deletion.key, marker))
+    })
 }
 
 pub(crate) fn is_erased(log: &[LogEntry], entry: &LogEntry) -> bool {
-    if is_erasable_upload_key(&entry.key) {
-        return ErasureIndex::from_iter(log).is_erased(&entry.key, entry.position);
-    }
-    entry.key.collection == ERASABLE_COLLECTION
+    is_erasable(&entry.key)
         && (iter_markers(log).any(|(key, marker)| *key == entry.key && entry.position < marker.position)
             || log.iter().any(|marker| list_erased_positions(marker).contains(&entry.position)))
 }
@@ -69,8 +70,10 @@ pub(super) fn is_masked_log(log: &[LogEntry], entries: &[LogEntry]) -> bool {
 
 #[derive(Default)]
 pub(crate) struct ErasureMonitor {
-    /// The device and time of each write to an erasable record.
+    /// The device and time of each write to an erasable record or its attachments. All writes of an upload have its start time.
     pub issued_at: BTreeMap<WriteId, (usize, Duration)>,
+    /// The record of each descriptor, placeholder, progress record and chunk.
+    pub owning_records: BTreeMap<RecordKey, RecordKey>,
     /// The devices in which a fault has damaged both copies of rows. They may have forgotten what they knew.
     pub damaged_devices: BTreeSet<usize>,
     /// The keys for which any branch has a marker.
@@ -84,6 +87,10 @@ pub(crate) struct ErasureMonitor {
 }
 
 impl ErasureMonitor {
+    fn get_owning_record<'a>(&'a self, key: &'a RecordKey) -> &'a RecordKey {
+        self.owning_records.get(key).unwrap_or(key)
+    }
+
     /// Checks the last entry of `log`. Returns whether an erasure explains that it differs from what was issued.
     pub(super) fn check_last_entry(
         &mut self,
@@ -92,26 +99,28 @@ impl ErasureMonitor {
         is_salvaged: bool,
     ) -> bool {
         let Some(entry) = log.last() else { return false };
-        let is_erased_in_other_branch = is_salvaged && entry.value.is_empty() && self.erased_keys.contains(&entry.key);
+        let record = self.get_owning_record(&entry.key).clone();
+        let is_erased_in_other_branch = is_salvaged && entry.value.is_empty() && self.erased_keys.contains(&record);
         if self.marker_writes.contains_key(&entry.write_id) {
             environment.record_situation(Situation::ErasureLogged);
             self.erased_keys.insert(entry.key.clone());
             self.served_at.entry(entry.write_id).or_insert(environment.now);
             let description = format_args!("the erasure {:?} is logged without effect", entry.write_id);
             environment.require(Check::ErasedForGood, entry.outcome.is_effective(), description);
-        } else if entry.key.collection == ERASABLE_COLLECTION
-            && log.iter().any(|marker| self.marker_writes.get(&marker.write_id) == Some(&entry.key))
+        } else if is_erasable(&entry.key)
+            && log.iter().any(|marker| self.marker_writes.get(&marker.write_id) == Some(&record))
         {
-            let erased_at = self.find_erasure_time(log, &entry.key);
+            let erased_at = self.find_erasure_time(log, &record);
             let is_older = self
                 .issued_at
                 .get(&entry.write_id)
                 .is_some_and(|(device, time)| !self.damaged_devices.contains(device) && Some(*time) < erased_at);
             let is_filtered = entry.value.is_empty() && !entry.outcome.is_effective();
             let description =
-                format_args!("{:?} is older than the erasure of {}, but follows it", entry.write_id, entry.key.id);
-            environment.require(Check::ErasedForGood, is_filtered || !is_older, description);
-            if entry.outcome.is_effective() && entry.operation == Operation::Put {
+                format_args!("{:?} is older than the erasure of {}, but follows it", entry.write_id, record.id);
+            let is_cancellation = is_progress_key(&entry.key) && entry.operation == Operation::Delete;
+            environment.require(Check::ErasedForGood, is_filtered || is_cancellation || !is_older, description);
+            if entry.outcome.is_effective() && entry.operation == Operation::Put && entry.key == record {
                 environment.record_situation(Situation::ErasedRecordRecreated);
             }
             return is_filtered || is_erased_in_other_branch;
@@ -119,16 +128,24 @@ impl ErasureMonitor {
         entry.key.collection == ERASURE_COLLECTION || is_erased_in_other_branch
     }
 
-    /// Requires that the last entry of `log`, which has a value of `upload`, follows no erasure that `upload` precedes.
-    pub(super) fn check_upload_entry(&self, environment: &mut Environment, log: &[LogEntry], upload: &IssuedUpload) {
-        let key = upload.attachment.key.create_record_key();
-        let is_older =
-            !self.damaged_devices.contains(&upload.device) && Some(upload.time) < self.find_erasure_time(log, &key);
-        let description = format_args!(
-            "upload {} is older than the erasure of {}, but follows it",
-            upload.attachment.upload_id, key.id
-        );
-        environment.require(Check::ErasedForGood, !is_older, description);
+    /// Requires that the last entry of `log`, which a server has generated to erase a part of an attachment, deletes only
+    /// values that were issued before an erasure of their record, or that are `is_erasable`.
+    pub(super) fn check_attachment_erasure(
+        &self,
+        environment: &mut Environment,
+        log: &[LogEntry],
+        is_erasable: impl Fn(&LogEntry, &RecordKey) -> bool,
+    ) {
+        let Some((deletion, earlier)) = log.split_last() else { return };
+        let record = self.get_owning_record(&deletion.key);
+        let is_ordered =
+            deletion.operation == Operation::Delete && self.marker_writes.values().any(|key| key == record);
+        let description = format_args!("no erasure explains the server's {deletion:?}");
+        environment.require(Check::ErasedForGood, is_ordered, description);
+        let mut values = earlier.iter().filter(|entry| entry.key == deletion.key && !entry.value.is_empty());
+        let later = values.find(|entry| !self.may_precede_erasure(entry) && !is_erasable(entry, record));
+        let description = format_args!("{later:?} follows each erasure of {}, but is erased", record.id);
+        environment.require(Check::ErasedForGood, later.is_none(), description);
     }
 
     /// Requires that each single entry which `marker` erases in `log` was issued before an erasure of its record or
@@ -159,14 +176,8 @@ impl ErasureMonitor {
 
     /// Returns false if `entry` was issued after every erasure of its record in any branch.
     fn may_precede_erasure(&self, entry: &LogEntry) -> bool {
-        // The id of a chunk does not name its record.
-        let is_attached = |key: &RecordKey| {
-            is_erasable_upload_key(&entry.key)
-                && (entry.key.collection == CHUNK_COLLECTION
-                    || entry.key.id.starts_with(&create_descriptor_prefix(&key.collection, &key.id)))
-        };
-        let is_erased = |key: &RecordKey| *key == entry.key || is_attached(key);
-        let erasures = self.served_at.iter().filter(|(id, _)| is_erased(&self.marker_writes[id]));
+        let record = self.get_owning_record(&entry.key);
+        let erasures = self.served_at.iter().filter(|(id, _)| self.marker_writes[id] == *record);
         self.issued_at.get(&entry.write_id).map(|&(_, time)| time) < erasures.map(|(_, &time)| time).max()
     }
 
@@ -174,7 +185,7 @@ impl ErasureMonitor {
     pub(super) fn iter_later_unserved_erasures(&self, entry: &LogEntry) -> impl Iterator<Item = WriteId> {
         let issued_at = self.issued_at.get(&entry.write_id);
         let later = self.ordered_at.iter().filter(move |(id, ordered_at)| {
-            self.marker_writes[id] == entry.key
+            self.marker_writes[id] == *self.get_owning_record(&entry.key)
                 && !self.served_at.contains_key(id)
                 && issued_at.is_some_and(|(_, time)| time < ordered_at)
         });
@@ -246,6 +257,21 @@ impl ErasureMonitor {
                 stored[..marker.position.0 as usize].iter().any(has_value) && is_marked_complete(stored, marker);
             let description = format_args!("the erasure of {} is marked complete, but a value is stored", key.id);
             environment.require(Check::ErasedForGood, !is_false, description);
+            // A descriptor or placeholder with a later value keeps its history, which names only erased chunks.
+            let (earlier, later) = stored.split_at(marker.position.0 as usize);
+            let is_reused = |entry: &LogEntry| {
+                entry.key.collection != CHUNK_COLLECTION
+                    && later.iter().any(|other| other.key == entry.key && !other.value.is_empty())
+            };
+            let is_missed = |entry: &&LogEntry| {
+                self.owning_records.get(&entry.key) == Some(key)
+                    && !entry.value.is_empty()
+                    && !is_erased(stored, entry)
+                    && !is_reused(entry)
+            };
+            let missed = earlier.iter().find(is_missed).filter(|_| is_marked_complete(stored, marker));
+            let description = format_args!("the erasure of {} is marked complete, but omits {missed:?}", key.id);
+            environment.require(Check::ErasedForGood, missed.is_none(), description);
         }
     }
 }

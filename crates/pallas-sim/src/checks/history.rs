@@ -12,15 +12,15 @@ use pallas_device_core::{ClientError, Consistency, Read, ReadOutput, ReadValue, 
 use pallas_model::record::LogReader;
 use pallas_server_core::annotation::is_generated_by_salvage;
 use pallas_wire::client_message::ReadRefusal;
-use pallas_wire::collection::{ORIGIN_COLLECTION, get_owning_collection};
+use pallas_wire::collection::{ERASURE_COLLECTION, ORIGIN_COLLECTION, get_owning_collection};
 use pallas_wire::erasure::BranchPosition;
 use pallas_wire::ids::{BranchId, Epoch};
 use pallas_wire::query::Query;
 use pallas_wire::register::RegisterValue;
 use pallas_wire::write::{Change, Receipt};
 
-use super::erasure::{ErasureMonitor, is_erased, is_masked_log, mask_entry};
-use super::uploads::{UploadMonitor, is_erasable_upload_key};
+use super::erasure::{ERASABLE_COLLECTION, ErasureMonitor, is_erasable, is_erased, is_masked_log, mask_entry};
+use super::uploads::UploadMonitor;
 use crate::environment::{Environment, Situation};
 use crate::trace::Summary;
 use crate::violation::Check;
@@ -35,14 +35,27 @@ enum Obligation {
     Waived,
 }
 
+/// What a cancellation has replaced the changes of a write with.
+struct Replacement {
+    changes: Vec<Change>,
+    /// Whether the device has fsynced it. Until then, a crash may undo it.
+    is_accepted: bool,
+}
+
+/// What [`History::register_upload_write`] has found in an outbox.
+pub(crate) enum UploadWrite {
+    New,
+    Replaced,
+    Known,
+}
+
 struct IssuedWrite {
     /// `None` for a bulk load.
     device: Option<usize>,
     /// The last write that the same app had had accepted.
     predecessor: Option<WriteId>,
     changes: Vec<Change>,
-    /// What a cancellation has replaced `changes` with. A crash may undo that.
-    replacement: Option<Vec<Change>>,
+    replacement: Option<Replacement>,
     obligation: Obligation,
     /// The number of orders before the write.
     branch_index: usize,
@@ -128,22 +141,38 @@ impl History {
         assert!(previous.is_none(), "write id {id} is issued twice");
     }
 
-    /// Submits a write of an upload and returns true, unless it is known. It may have been replaced since.
+    /// Submits a write of an upload, unless it is known. It may have been replaced since.
     pub fn register_upload_write(
         &mut self,
         id: WriteId,
         device: usize,
         predecessor: Option<WriteId>,
         changes: Vec<Change>,
-    ) -> bool {
+    ) -> UploadWrite {
         let Some(write) = self.writes.get_mut(&id) else {
+            let upload = self.uploads.find_upload_of_key(&changes[0].key).expect("the upload is issued");
+            let record = upload.attachment.key.create_record_key();
+            self.erasures.issued_at.insert(id, (device, upload.time));
+            self.erasures.owning_records.extend(changes.iter().map(|change| (change.key.clone(), record.clone())));
             self.submit_write(id, Some(device), predecessor, changes);
-            return true;
+            return UploadWrite::New;
         };
-        if write.changes.len() != changes.len() || write.changes[0].operation != changes[0].operation {
-            write.replacement = Some(changes);
+        let is_original = write.changes.len() == changes.len() && write.changes[0].operation == changes[0].operation;
+        if is_original || write.replacement.as_ref().is_some_and(|replacement| replacement.is_accepted) {
+            return UploadWrite::Known;
         }
-        false
+        write.replacement = Some(Replacement { changes, is_accepted: false });
+        UploadWrite::Replaced
+    }
+
+    pub fn accept_replacement(&mut self, id: WriteId) {
+        let replacement = self.writes.get_mut(&id).and_then(|write| write.replacement.as_mut());
+        replacement.expect("the write is replaced").is_accepted = true;
+    }
+
+    /// Returns false if a fault may have brought back rows that the store of `device` had replaced or deleted.
+    fn is_store_reliable(&self, environment: &Environment, device: usize) -> bool {
+        !self.erasures.damaged_devices.contains(&device) && !environment.settings.forgetful_devices.contains(&device)
     }
 
     pub fn is_required(&self, id: WriteId) -> bool {
@@ -232,10 +261,13 @@ impl History {
             .take_while(|other| other.write_id == entry.write_id)
             .last()
             .map_or(&entry.key, |first| &first.key);
-        // A survey erases attachments with writes of its own, so only the checks of uploads apply to those.
-        if is_erasable_upload_key(first_key) || is_erasable_upload_key(&entry.key) {
-            self.logs.entry(epoch.branch()).or_default().push_entry(epoch, entry);
-            self.check_upload_entry(environment, epoch.branch());
+        // A server erases attachments with writes of its own.
+        let is_attachment_erasure = is_erasable(first_key)
+            && first_key.collection != ERASABLE_COLLECTION
+            && !self.writes.contains_key(&entry.write_id)
+            && !is_generated_by_salvage(entry.write_id);
+        if is_attachment_erasure {
+            self.append_attachment_erasure(environment, epoch, entry);
             return false;
         }
         self.register_repeated_change(epoch.branch(), entry);
@@ -263,24 +295,21 @@ impl History {
                 && self.erasures.may_omit_change(&log.entries, id, &change.key)
                 && self.salvaged_writes.iter().any(|&(_, salvaged)| salvaged == id)
         };
-        let change = write.and_then(|write| {
-            let is_replaced = log.entries[log.entries.len() - 1 - offset].operation == Operation::Delete;
-            write
-                .replacement
-                .as_ref()
-                .filter(|_| is_replaced)
-                .unwrap_or(&write.changes)
-                .iter()
-                .skip_while(is_omitted)
-                .nth(offset)
-        });
+        let has_original = |write: &&IssuedWrite| {
+            write.replacement.as_ref().is_none_or(|replacement| !replacement.is_accepted)
+                || write.device.is_some_and(|device| !self.is_store_reliable(environment, device))
+        };
+        let replacement = write.and_then(|write| write.replacement.as_ref()).map(|replacement| &replacement.changes);
+        let versions = write.filter(has_original).map(|write| &write.changes).into_iter().chain(replacement);
+        let changes = Vec::from_iter(versions.filter_map(|changes| changes.iter().skip_while(is_omitted).nth(offset)));
         let may_differ = self.erasures.check_last_entry(environment, &log.entries, is_salvaged)
             || is_erased && entry.value.is_empty();
         // Only the server's updates of markers are not issued.
-        let is_as_issued = change.map_or(may_differ && write.is_none() && offset == 0, |change| {
-            change.key == entry.key
-                && (may_differ || (change.operation, &change.value) == (entry.operation, &entry.value))
-        });
+        let is_as_issued = may_differ && write.is_none() && offset == 0
+            || changes.iter().any(|change| {
+                change.key == entry.key
+                    && (may_differ || (change.operation, &change.value) == (entry.operation, &entry.value))
+            });
         environment.require(
             Check::SavedExactlyOnce,
             is_as_issued,
@@ -306,11 +335,24 @@ impl History {
     fn check_upload_entry(&self, environment: &mut Environment, branch: BranchId) {
         let log = self.get_entries(branch);
         let Some(upload) = log.last().and_then(|entry| self.uploads.find_upload(entry)) else { return };
-        let is_reliable = !self.erasures.damaged_devices.contains(&upload.device)
-            && !environment.settings.forgetful_devices.contains(&upload.device);
-        self.uploads.check_last_entry(environment, log, branch == 0, |id| is_reliable && self.is_required(id));
-        if branch == 0 {
-            self.erasures.check_upload_entry(environment, log, upload);
+        let is_reliable = self.is_store_reliable(environment, upload.device);
+        self.uploads.check_last_entry(environment, log, |id| is_reliable && self.is_required(id));
+    }
+
+    /// Requires that `entry` belongs to a write that is logged once, and that only deletes erased parts of attachments
+    /// and puts their marker.
+    fn append_attachment_erasure(&mut self, environment: &mut Environment, epoch: Epoch, entry: &LogEntry) {
+        let log = self.logs.entry(epoch.branch()).or_default();
+        let first_index = log.push_entry(epoch, entry);
+        let log = self.get_entries(epoch.branch());
+        let is_once = log[first_index..log.len() - 1]
+            .iter()
+            .all(|other| other.write_id == entry.write_id && other.key.collection != ERASURE_COLLECTION);
+        environment.require(Check::SavedExactlyOnce, is_once, format_args!("{entry:?} is logged twice"));
+        if entry.key.collection != ERASURE_COLLECTION {
+            self.erasures.check_attachment_erasure(environment, log, |erased, record| {
+                self.has_missed_erasure(erased.write_id, record)
+            });
         }
     }
 

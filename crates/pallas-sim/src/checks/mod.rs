@@ -2,7 +2,7 @@
 
 mod archive;
 pub(crate) mod erasure;
-mod history;
+pub(crate) mod history;
 mod overwrites;
 mod partial_copies;
 pub(crate) mod previous_release;

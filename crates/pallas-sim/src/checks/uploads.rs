@@ -7,18 +7,12 @@ use bytes::Bytes;
 use pallas_codec::entry::{LogEntry, Operation, RecordKey, WriteId};
 use pallas_codec::hash::Hash;
 use pallas_wire::attachment::{ATTACHMENT_CHUNK_BYTES, Attachment, get_progress_id, is_progress_key};
-use pallas_wire::collection::{ATTACHMENT_COLLECTION, CHUNK_COLLECTION, get_owning_collection};
+use pallas_wire::collection::{ATTACHMENT_COLLECTION, CHUNK_COLLECTION};
 use pallas_wire::ids::Epoch;
-use pallas_wire::stripe::FragmentId;
+use pallas_wire::stripe::{FragmentId, HolderId};
 
-use super::erasure::ERASABLE_COLLECTION;
 use crate::environment::{Environment, Situation};
 use crate::violation::Check;
-
-/// Returns whether `key` is of an attachment of a record that the operator may erase.
-pub(crate) fn is_erasable_upload_key(key: &RecordKey) -> bool {
-    key.collection != ERASABLE_COLLECTION && get_owning_collection(key) == ERASABLE_COLLECTION
-}
 
 /// Returns the value of a chunk. It differs for each id, and compresses well, so that seals stay small.
 pub(crate) fn generate_chunk(chunk_id: &str, size: usize) -> Bytes {
@@ -39,8 +33,8 @@ pub(crate) struct UploadMonitor {
     pub issued: BTreeMap<String, IssuedUpload>,
     /// The write that each cancellation has appended, by upload id.
     pub cancellations: BTreeMap<String, WriteId>,
-    /// The fragments that each write names in the log of each epoch.
-    pub named_fragments: BTreeSet<(Epoch, FragmentId, WriteId)>,
+    /// The fragments that each write names in the log of each epoch, with their holders.
+    pub named_fragments: BTreeSet<(Epoch, HolderId, FragmentId, WriteId)>,
     /// The keys of the chunks in each stripe of content.
     pub stripe_chunks: BTreeMap<Hash, Vec<RecordKey>>,
 }
@@ -50,20 +44,20 @@ impl UploadMonitor {
     pub fn find_upload(&self, entry: &LogEntry) -> Option<&IssuedUpload> {
         match Attachment::parse(&entry.key, &entry.value) {
             Some(attachment) => self.issued.get(&attachment.upload_id),
-            None if entry.key.collection == CHUNK_COLLECTION && entry.operation == Operation::Put => {
-                self.issued.get(get_progress_id(&entry.key).split_once('\0')?.1)
-            }
-            None => None,
+            None => self.find_upload_of_key(&entry.key).filter(|_| entry.operation == Operation::Put),
         }
     }
 
-    /// Checks the last entry of `log`. `is_ordered` is false after a forced recovery, and `is_accepted` tells whether a
-    /// device has accepted a write and cannot have forgotten it.
+    /// Returns the upload whose chunk or progress record has `key`.
+    pub fn find_upload_of_key(&self, key: &RecordKey) -> Option<&IssuedUpload> {
+        self.issued.get(get_progress_id(key).split_once('\0').filter(|_| key.collection == CHUNK_COLLECTION)?.1)
+    }
+
+    /// Checks the last entry of `log`. `is_accepted` tells whether a device has accepted a write and cannot have forgotten it.
     pub(super) fn check_last_entry(
         &self,
         environment: &mut Environment,
         log: &[LogEntry],
-        is_ordered: bool,
         is_accepted: impl Fn(WriteId) -> bool,
     ) {
         let Some((entry, earlier)) = log.split_last() else { return };
@@ -76,11 +70,14 @@ impl UploadMonitor {
             let is_intact = size.is_some_and(|size| entry.value == generate_chunk(&entry.key.id, size));
             environment.require(Check::Rule("A1"), is_intact, format_args!("chunk {:?} is altered", entry.key.id));
         }
-        if entry.key.collection != ATTACHMENT_COLLECTION || !entry.outcome.is_effective() || !is_ordered {
+        if entry.key.collection != ATTACHMENT_COLLECTION || !entry.outcome.is_effective() {
             return;
         }
         environment.record_situation(Situation::AttachmentPublished);
-        let has_chunk = |offset| earlier.iter().any(|other| other.key == attachment.create_chunk_key(offset));
+        let has_chunk = |offset| {
+            let last = earlier.iter().rfind(|other| other.key == attachment.create_chunk_key(offset));
+            last.is_some_and(|last| last.outcome.is_effective() && last.operation == Operation::Put)
+        };
         let is_whole = (0..attachment.size).step_by(ATTACHMENT_CHUNK_BYTES).all(has_chunk);
         environment.require(
             Check::Rule("A1"),

@@ -7,7 +7,6 @@ use pallas_device_core::space::SpaceUsage;
 use pallas_device_core::storage::Table;
 use pallas_server_core::ServerState;
 use pallas_server_core::archive::status::{Shortage, SpaceStatus};
-use pallas_wire::write::MAX_SMALL_ATTACHMENT_BYTES;
 
 use super::Scenario;
 use crate::environment::{Counter, Situation};
@@ -107,7 +106,7 @@ impl Scenario<'_> {
         let usage = SpaceUsage { free_bytes: usage.free_bytes + garbage_bytes, ..usage };
         let settings = &self.world.environment.settings;
         // A small attachment counts as a record (rule B3).
-        let attachment_bytes = if settings.upload_count > 0 { MAX_SMALL_ATTACHMENT_BYTES } else { 0 };
+        let attachment_bytes = self.world.measure_pending_small_attachment();
         let (write_bytes, headroom_percent) = match shortage {
             Shortage::Records => (1_100 + (13 * settings.padding_bytes).max(attachment_bytes) as u64, 4),
             Shortage::Attachments => (LARGE_WRITE_COMPRESSED_BYTES, 8),

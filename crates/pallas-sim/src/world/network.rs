@@ -101,6 +101,10 @@ impl Network {
         self.connections[id.0 as usize]
     }
 
+    pub(super) fn get_device_index(&self, id: ConnectionId) -> usize {
+        self.get_connection(id).device
+    }
+
     fn get_device_id(&self, id: ConnectionId) -> ConnectionId {
         ConnectionId(id.0 | self.get_connection(id).address_index << ADDRESS_SHIFT)
     }

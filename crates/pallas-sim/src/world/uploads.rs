@@ -1,17 +1,14 @@
 //! Attachments that the apps upload, replace, cancel and delete.
 
-use pallas_codec::entry::{Operation, WriteId};
+use pallas_codec::entry::Operation;
 use pallas_device_core::storage::{Storage, StorageError};
 use pallas_device_core::{ClientError, Device, UploadPart, UploadStep, WriteFilter};
 use pallas_server_core::{Effect, StoreEffect};
 use pallas_wire::attachment::{ATTACHMENT_CHUNK_BYTES, Attachment, AttachmentKey};
 use pallas_wire::collection::CHUNK_COLLECTION;
 use pallas_wire::holder_message::HolderRequest;
-use pallas_wire::ids::Epoch;
 use pallas_wire::message::{ServerBody, ServerMessage};
 use pallas_wire::query::MAX_PAGE_ITEMS;
-use pallas_wire::quorum::FAULT_BOUND;
-use pallas_wire::stripe::FragmentId;
 use pallas_wire::write::{Change, Write};
 use rand::Rng;
 use rand::seq::IteratorRandom;
@@ -19,6 +16,7 @@ use rand::seq::IteratorRandom;
 use super::World;
 use super::device::Output;
 use crate::checks::erasure::ERASABLE_COLLECTION;
+use crate::checks::history::UploadWrite;
 use crate::checks::uploads::{IssuedUpload, generate_chunk};
 use crate::fault::Fault;
 use crate::phase::Phase;
@@ -42,7 +40,7 @@ impl World {
         let collection = if settings.has_erasures && rng.random() { ERASABLE_COLLECTION } else { "scans" };
         let key = AttachmentKey::new(collection, &rng.random_range(0..2).to_string(), "photo");
         match rng.random_range(0..10) {
-            0 => _ = self.submit_write(index, vec![Change::new(key.create_descriptor_key(), Operation::Delete, "")]),
+            0 => self.delete_attachment(index, &key),
             1 => self.cancel_upload(index),
             draw => {
                 self.fault_plan
@@ -57,6 +55,13 @@ impl World {
                 }
             }
         }
+    }
+
+    fn delete_attachment(&mut self, index: usize, key: &AttachmentKey) {
+        let deletion = Change::new(key.create_descriptor_key(), Operation::Delete, "");
+        self.history.erasures.owning_records.insert(deletion.key.clone(), key.create_record_key());
+        let write_id = self.submit_write(index, vec![deletion]);
+        self.history.erasures.issued_at.extend(write_id.map(|write_id| (write_id, (index, self.environment.now))));
     }
 
     fn upload_attachment(&mut self, index: usize, key: AttachmentKey) {
@@ -125,14 +130,27 @@ impl World {
         Some(result)
     }
 
+    /// Returns the size of the largest pending write of any upload that is no bulk data (rule B3).
+    pub fn measure_pending_small_attachment(&self) -> usize {
+        let writes =
+            self.devices.iter().filter_map(|node| list_pending_upload_writes(node.machine()?, &node.storage).ok());
+        writes.flatten().filter(|write| !write.is_bulk()).map(|write| write.size_bytes()).max().unwrap_or(0)
+    }
+
     /// Tells the history of the writes that the device at `index` has added to its uploads, or has replaced.
     pub(super) fn register_upload_writes(&mut self, index: usize) {
+        let is_revoked = self.is_revocation_committed(index);
         let node = &mut self.devices[index];
         let Some(process) = &mut node.process else { return };
         for Write { id, changes, .. } in list_pending_upload_writes(&process.machine, &node.storage).unwrap_or_default()
         {
-            if self.history.register_upload_write(id, index, node.app.last_accepted_write, changes) {
-                process.outputs.push(Output::WriteAccepted(id));
+            match self.history.register_upload_write(id, index, node.app.last_accepted_write, changes) {
+                UploadWrite::New => {
+                    process.outputs.push(Output::WriteAccepted(id));
+                    self.history.forbidden_writes.extend(is_revoked.then_some(id));
+                }
+                UploadWrite::Replaced => process.outputs.push(Output::ReplacementAccepted(id)),
+                UploadWrite::Known => {}
             }
         }
     }
@@ -154,7 +172,7 @@ fn list_pending_upload_writes(machine: &Device, storage: &dyn Storage) -> Result
 }
 
 impl World {
-    /// Requires that a server's deletions leave k + f of the fragments that a saved, unsealed write names (rule A2).
+    /// Requires that a server's deletions leave each fragment that a saved, unsealed write names (rule A2).
     pub(super) fn observe_content(&mut self, effect: &Effect) {
         match effect {
             Effect::Store {
@@ -164,36 +182,27 @@ impl World {
                 for admitted in writes {
                     let Some(stripe) = admitted.content.as_ref().map(|reference| &reference.stripe) else { continue };
                     self.monitor.archive.record_stripes(epoch.branch(), &[stripe.content], Vec::new());
-                    let ids = stripe.locations.iter().map(|location| stripe.get_fragment_id(location.index));
-                    self.history.uploads.named_fragments.extend(ids.map(|id| (*epoch, id, admitted.write.id)));
+                    let named = stripe.locations.iter().map(|location| {
+                        (*epoch, location.holder, stripe.get_fragment_id(location.index), admitted.write.id)
+                    });
+                    self.history.uploads.named_fragments.extend(named);
                 }
             }
             Effect::Send {
                 message: ServerMessage::Fenced { epoch, body: ServerBody::Holder(HolderRequest::Delete { ids, .. }) },
-                ..
+                connection,
             } => {
                 let Some(value) = self.monitor.register.get_branch_value(epoch.branch()) else { return };
                 let unsealed = self.history.get_entries(epoch.branch()).get(value.archive.sealed.write.0 as usize..);
-                let is_needed = |(own_epoch, id, write_id): &(Epoch, FragmentId, WriteId)| {
-                    own_epoch == epoch
-                        && ids.contains(id)
-                        && unsealed.unwrap_or_default().iter().any(|entry| entry.write_id == *write_id)
-                };
-                let deleted = Vec::from_iter(self.history.uploads.named_fragments.iter().copied().filter(is_needed));
-                let named = &mut self.history.uploads.named_fragments;
-                named.retain(|fragment| !deleted.contains(fragment));
-                // A holder whose store was damaged has a new id, so its fragment is unlisted.
-                let is_safe = deleted.iter().all(|(_, id, write_id)| {
-                    let remaining = named.iter().filter(|(own_epoch, other, other_write_id)| {
-                        (own_epoch, other.stripe, other_write_id) == (epoch, id.stripe, write_id)
+                let holder = self.devices[self.network.get_device_index(*connection)].get_holder_id();
+                let deleted =
+                    self.history.uploads.named_fragments.iter().find(|&(own_epoch, own_holder, id, write_id)| {
+                        (own_epoch, *own_holder) == (epoch, holder)
+                            && ids.contains(id)
+                            && unsealed.unwrap_or_default().iter().any(|entry| entry.write_id == *write_id)
                     });
-                    remaining.count() >= usize::from(id.data_count) + FAULT_BOUND
-                });
-                self.environment.require(
-                    Check::Rule("A2"),
-                    is_safe,
-                    format_args!("the content of an unsealed write is deleted"),
-                );
+                let description = format_args!("the content of an unsealed write is deleted: {deleted:?}");
+                self.environment.require(Check::Rule("A2"), deleted.is_none(), description);
             }
             _ => {}
         }

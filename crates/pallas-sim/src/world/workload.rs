@@ -129,10 +129,13 @@ impl World {
         let key = self.devices[index].member.device_key;
         self.monitor.overwrites.record_write(index, key, write_id, &changes);
         self.history.submit_write(write_id, Some(index), self.devices[index].app.last_accepted_write, changes);
-        let committed = self.monitor.register.get_branch_value(0);
-        let is_revoked = committed.is_some_and(|value| value.membership.revocations.contains(key));
-        self.history.forbidden_writes.extend(is_revoked.then_some(write_id));
+        self.history.forbidden_writes.extend(self.is_revocation_committed(index).then_some(write_id));
         Some(write_id)
+    }
+
+    pub(super) fn is_revocation_committed(&self, index: usize) -> bool {
+        let committed = self.monitor.register.get_branch_value(0);
+        committed.is_some_and(|value| value.membership.revocations.contains(self.devices[index].member.device_key))
     }
 
     fn start_read(&mut self, index: usize, query: Query, consistency: Consistency) {

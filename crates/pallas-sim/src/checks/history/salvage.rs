@@ -199,7 +199,7 @@ impl History {
         }))
     }
 
-    fn has_missed_erasure(&self, write_id: WriteId, key: &RecordKey) -> bool {
+    pub(super) fn has_missed_erasure(&self, write_id: WriteId, key: &RecordKey) -> bool {
         let mut markers = self.erasures.marker_writes.iter();
         markers.any(|(&marker_id, erased)| erased == key && self.has_missed_marker(write_id, marker_id))
     }

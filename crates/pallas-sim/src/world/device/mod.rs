@@ -32,6 +32,8 @@ const REOPEN_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(super) enum Output {
     WriteAccepted(WriteId),
+    /// The cancellation of an upload has replaced this write.
+    ReplacementAccepted(WriteId),
     /// Messages and events, with the device's certified epoch at the time.
     Ready(Epoch, Ready),
 }
@@ -276,6 +278,7 @@ impl World {
         for output in std::mem::take(&mut process.outputs) {
             match output {
                 Output::WriteAccepted(write_id) => self.record_accepted_write(index, write_id),
+                Output::ReplacementAccepted(write_id) => self.history.accept_replacement(write_id),
                 Output::Ready(epoch, ready) => {
                     let storage = &mut self.devices[index].storage;
                     let output = if is_syncing { ready.persist(&mut SkippedCommit) } else { ready.persist(storage) };
