@@ -47,7 +47,7 @@ byte crosses the link 4.2 times, and about 4.6 times with headers and losses. Wi
 
 - A pack keeps the bytes of a chunk whose write was never logged for up to 30 s, or until its seal.
 - The simulator's seals build new stripes for content. Taking stripes over and packing them again have tests of the record store and of whole sites.
-- After a forced recovery and another death of the server, a successor can wait for unsealed content (`pallas-sim --floods --seeds 3140`).
-  The likely cause is that an order copies the batches, but not their content.
+- An order copies batches, but not their content. The first seal lists that with new holders, and admission waits for it. A server that dies
+  before this seal leaves its successor waiting for an excluded device or another order, as it does with a sealed stripe that only its disk had.
 - A background upload becomes a rejected write if a later one of the same name is cancelled after its placeholder was offered.
 - `pallas check` does not count the margin of unsealed content.

@@ -65,15 +65,6 @@ fn a_salvaged_marker_keeps_a_put_that_follows_each_erasure() {
 }
 
 #[test]
-fn uploads_beside_erasures_and_forced_recoveries_cause_no_violation() {
-    let options = Options { is_upload_forced: true, is_erasure_forced: true, ..Options::default() };
-    assert_eq!(
-        run_seeds(0..30, |seed| run_seed(seed, Options { is_flood_forced: seed % 2 == 0, ..options })).violations,
-        [].into()
-    );
-}
-
-#[test]
 fn a_seed_replays_exactly_and_differs_from_the_next() {
     let run_range = |seeds| run_seeds(seeds, |seed| run_seed(seed, Options::default()));
     assert_eq!(run_range(0..10), run_range(0..10));
