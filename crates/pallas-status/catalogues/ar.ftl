@@ -228,7 +228,8 @@ days = { $count ->
         [many] { $count } يومًا
        *[other] { $count } يوم
     }
-size = { $number } { $unit ->
+# The right-to-left mark gives a direction to a text that has only isolated parts.
+size = { "\u200F" }{ $number } { $unit ->
         [B] بايت
         [kB] كيلوبايت
         [MB] ميغابايت
@@ -290,7 +291,7 @@ no = لا
 none = لا يوجد
 unknown = غير معروف
 count_of_total = { $count } من { $total }
-size_of_total = نحو { $bytes } من { $total_bytes }
+size_of_total = { $bytes } من { $total_bytes }
 ago = قبل { $seconds }
 ago_in_memory = { ago }، في ذاكرة الخادم التي تمحوها إعادة التشغيل
 ago_on_server_disk = { ago }، على قرص الخادم نفسه
