@@ -377,6 +377,25 @@ paths:
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/RecordPage"}}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/indexes/{name}/totals:
+    parameters:
+      - $ref: "#/components/parameters/name"
+    get:
+      operationId: computeTotals
+      summary: Count and sum the records that an index finds, by group
+      parameters:
+        - $ref: "#/components/parameters/equal"
+        - $ref: "#/components/parameters/prefix"
+        - $ref: "#/components/parameters/min"
+        - $ref: "#/components/parameters/max"
+        - $ref: "#/components/parameters/type"
+        - {name: group_by, in: query, description: The field whose values form the groups., schema: {type: string}}
+        - {name: sum, in: query, description: "Up to 8 fields, joined by commas.", schema: {type: string}}
+        - $ref: "#/components/parameters/consistency"
+        - $ref: "#/components/parameters/subscription"
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Totals"}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/subscriptions:
     get:
       operationId: listSubscriptions
@@ -776,6 +795,23 @@ components:
           description: A dotted path, or those of an index on several fields.
           oneOf: [{type: string}, {type: array, items: {type: string}, minItems: 1, maxItems: 8}]
         text: {type: string, enum: [folded, words, exact]}
+    Totals:
+      type: object
+      required: [groups, source, position, complete]
+      properties:
+        groups:
+          type: array
+          items:
+            type: object
+            required: [key, count, sums, non_numeric_count]
+            properties:
+              key: {$ref: "#/components/schemas/Scalar"}
+              count: {type: integer, format: int64}
+              sums: {type: object, additionalProperties: {type: number}, description: The exact sum of each field.}
+              non_numeric_count: {type: integer, format: int64, description: The values that the sums omit.}
+        source: {$ref: "#/components/schemas/Source"}
+        position: {type: integer, format: int64}
+        complete: {$ref: "#/components/schemas/Complete"}
     Selection:
       type: object
       properties:

@@ -99,20 +99,25 @@ def measure_offline_calls(phone: Node) -> None:
     )
 
 
-with Site(FAST_SEAL) as site:
-    server, (writer, *_) = site.start_primary_and_devices(7, "512MB")
-    with (site.root / "patients.ndjson").open("w") as file:
-        for number in range(RECORD_COUNT):
-            name = f"name{number * 7919 % RECORD_COUNT} family{number % 977}"
-            print(
-                json.dumps({"id": f"p-{number:06}", "name": name, "note": generate_text(300, number % 50)}), file=file
-            )
-    site.run_command("import", "--data-dir", server.data_directory, site.root / "patients.ndjson")
-    index = {"collection": "patients", "field": "name", "text": "words"}
-    check_equal("status of the index", 200, writer.send_request("PUT", "/v1/indexes/name?wait=saved", index)[0])
-    phone = site.create_device("phone", "256MB").start()
-    print("| Request | Hold, ms | Total, ms |\n|---|--:|--:|")
-    measure_online_calls(site, server, phone)
-    server.kill()
-    phone.kill()
-    measure_offline_calls(phone.start())
+def main() -> None:
+    with Site(FAST_SEAL) as site:
+        server, (writer, *_) = site.start_primary_and_devices(7, "512MB")
+        with (site.root / "patients.ndjson").open("w") as file:
+            for number in range(RECORD_COUNT):
+                name = f"name{number * 7919 % RECORD_COUNT} family{number % 977}"
+                print(
+                    json.dumps({"id": f"p-{number:06}", "name": name, "note": generate_text(300, number % 50)}), file=file
+                )
+        site.run_command("import", "--data-dir", server.data_directory, site.root / "patients.ndjson")
+        index = {"collection": "patients", "field": "name", "text": "words"}
+        check_equal("status of the index", 200, writer.send_request("PUT", "/v1/indexes/name?wait=saved", index)[0])
+        phone = site.create_device("phone", "256MB").start()
+        print("| Request | Hold, ms | Total, ms |\n|---|--:|--:|")
+        measure_online_calls(site, server, phone)
+        server.kill()
+        phone.kill()
+        measure_offline_calls(phone.start())
+
+
+if __name__ == "__main__":
+    main()

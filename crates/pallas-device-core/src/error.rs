@@ -29,6 +29,8 @@ pub enum ClientError {
     Offline,
     #[error("the server did not answer within the timeout; retry later")]
     Timeout,
+    #[error("the totals wait for this device's pending writes; retry later, subscribe, or use consistency `confirmed`")]
+    PendingWrites,
     #[error("subscription {0:?} is not fully cached; retry when the device has been online")]
     IncompleteSubscription(String),
     #[error(transparent)]
@@ -59,7 +61,7 @@ impl ClientError {
             Self::TooLarge { .. } => "too_large",
             Self::StorageFull | Self::SiteFull { .. } | Self::Storage(StorageError::Full) => "storage_full",
             Self::Storage(_) => "storage_failed",
-            Self::Offline | Self::Timeout | Self::IncompleteSubscription(_) => "offline",
+            Self::Offline | Self::Timeout | Self::PendingWrites | Self::IncompleteSubscription(_) => "offline",
             Self::Refused(ReadRefusal::Restoring) => "restoring",
             Self::Refused(ReadRefusal::NoQuorum) => "no_quorum",
             Self::Refused(ReadRefusal::Overloaded) => "overloaded",
@@ -76,6 +78,7 @@ impl ClientError {
             Self::Query(error) => matches!(error, QueryError::IndexBuilding(_)),
             Self::Offline
             | Self::Timeout
+            | Self::PendingWrites
             | Self::IncompleteSubscription(_)
             | Self::Storage(_)
             | Self::StorageFull

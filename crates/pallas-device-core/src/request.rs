@@ -6,6 +6,7 @@ use bytes::Bytes;
 use pallas_codec::entry::{LogEntry, WritePosition};
 use pallas_wire::ids::BranchId;
 use pallas_wire::query::{Conflict, Page, Query, Record};
+use pallas_wire::totals::GroupTotals;
 use pallas_wire::write::{Change, Receipt, Write};
 use serde::{Deserialize, Serialize};
 
@@ -146,6 +147,7 @@ pub enum ReadValue {
     Entries(Page<LogEntry, WritePosition>),
     Conflicts(Page<Conflict, WritePosition>),
     Collections(Page<String, String>),
+    Totals(Vec<GroupTotals>),
 }
 
 /// A record as an app sees it.

@@ -43,5 +43,6 @@ pub use pallas_status::page::{PageContext, render_staff_card};
 pub use pallas_wire::client_message::{ReadRefusal, RestoreProgress};
 pub use pallas_wire::index::{IndexCondition, IndexDefinition, TextMatching};
 pub use pallas_wire::query::{ChangeFilter, Conflict, Page, QueryError, Selection, SortOrder};
+pub use pallas_wire::totals::{Aggregation, GroupTotals};
 pub use pallas_wire::write::{Change, MAX_BATCH_CHANGES, MAX_WRITE_BYTES, Receipt};
 pub use status::{ConnectionState, NetworkStatus, PowerNeeds, Status, StorageStatus};

@@ -1,6 +1,9 @@
 //! Secondary indexes and subscriptions.
 
-use pallas_device::{AttachmentStatus, IndexCondition, Selection, TextMatching, WriteId, WritePosition};
+use pallas_device::{
+    Aggregation, Answer, AttachmentStatus, Consistency, GroupTotals, IndexCondition, Selection, Source, TextMatching,
+    WriteId, WritePosition,
+};
 
 use crate::device::Device;
 use crate::error::Result;
@@ -30,6 +33,32 @@ enum IndexCondition {
     Equal(String),
     Prefix(String),
     Range { min: Option<String>, max: Option<String> },
+}
+
+#[uniffi::remote(Record)]
+struct Aggregation {
+    #[uniffi(default = None)]
+    group_by: Option<String>,
+    #[uniffi(default = [])]
+    sum_fields: Vec<String>,
+}
+
+/// `key` is JSON text, and each of `sums` an exact decimal.
+#[uniffi::remote(Record)]
+struct GroupTotals {
+    key: String,
+    record_count: u64,
+    sums: Vec<String>,
+    non_numeric_count: u64,
+}
+
+#[derive(uniffi::Record)]
+pub struct TotalsAnswer {
+    groups: Vec<GroupTotals>,
+    source: Source,
+    position: WritePosition,
+    /// False if the totals may lack records, because the device has no copy of them.
+    is_complete: bool,
 }
 
 #[uniffi::remote(Enum)]
@@ -87,6 +116,21 @@ impl Device {
         options: Option<ListOptions>,
     ) -> Result<RecordPage> {
         Ok(self.0.query_index(&name, condition, convert_options(options)).await?.into())
+    }
+
+    /// Counts and sums the records whose indexed field satisfies `condition`, by group.
+    #[uniffi::method(default(consistency = None, subscription = None))]
+    pub async fn compute_totals(
+        &self,
+        name: String,
+        condition: IndexCondition,
+        aggregation: Aggregation,
+        consistency: Option<Consistency>,
+        subscription: Option<String>,
+    ) -> Result<TotalsAnswer> {
+        let Answer { value: groups, source, position, is_complete, .. } =
+            self.0.compute_totals(&name, condition, aggregation, consistency.unwrap_or_default(), subscription).await?;
+        Ok(TotalsAnswer { groups, source, position, is_complete })
     }
 
     /// Keeps the records of `selection` on the device, across restarts and rebuilds, and their newest attachments up to

@@ -46,6 +46,10 @@ async def write_online(device: pallas.Device) -> None:
     await device.put("stock", "ors", '{"count":10}')
     definition = pallas.IndexDefinition(collection="patients", field="name", text=pallas.TextMatching.WORDS)
     await device.define_index("names", definition)
+    text = pallas.TextMatching.EXACT
+    await device.define_index(
+        "lots", pallas.IndexDefinition(collection="stock", field="lot", text=text, later_fields=["count"])
+    )
     upload = await device.begin_attachment(PHOTO_KEY, "image/jpeg")
     await upload.append_bytes(PHOTO[:300_000])
     upload = await device.resume_attachment(PHOTO_KEY, upload.get_upload_id())
@@ -67,6 +71,10 @@ async def write_offline(device: pallas.Device) -> str:
     assert await device.wait_saved(write_id, 100) is None
     page = await device.list_records("stock")
     assert (page.source, json.loads(page.items[0].value)) == (Source.LOCAL, {"count": 7})
+    totals = await device.compute_totals(
+        "lots", pallas.IndexCondition.EQUAL("[null, 7]"), pallas.Aggregation(sum_fields=["count"])
+    )
+    assert [(group.record_count, group.sums) for group in totals.groups] == [(1, ["7"])]
     assert [write.write_id for write in (await device.list_writes(pallas.WriteFilter.PENDING)).items] == [write_id]
     await assert_raises("Offline", device.get("stock", "ors", Consistency.CONFIRMED))
     assert not (await device.list_attachments("patients", "p-1")).is_complete

@@ -31,6 +31,7 @@ pub mod status;
 pub mod stripe;
 pub mod system_record;
 pub mod time;
+pub mod totals;
 pub mod transport;
 pub mod untagged_producers;
 pub mod write;

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::index::{IndexCondition, IndexCursor, IndexDefinition, InvalidOperand};
 use crate::snapshot::SnapshotQuery;
+use crate::totals::{GroupTotals, TotalsQuery};
 use crate::write::Receipt;
 
 /// The server clamps a query's `limit` to between 1 and this count.
@@ -69,6 +70,19 @@ pub enum Query {
     /// Starts a [snapshot](crate::snapshot), whose slices are the answers of a list or index query, or
     /// [`QueryResult::ChangedRecords`]. From release 0.5.
     Snapshot(Box<SnapshotQuery>),
+    /// Yields [`QueryResult::Totals`]. From release 0.5.
+    Totals(Box<TotalsQuery>),
+}
+
+impl Query {
+    /// Returns the name of the index whose rows the query scans.
+    pub fn get_index_name(&self) -> Option<&str> {
+        match self {
+            Self::Index { name, .. } => Some(name),
+            Self::Totals(query) => Some(&query.name),
+            _ => None,
+        }
+    }
 }
 
 /// The default passes every entry but those of [`crate::collection::UNLISTED_COLLECTIONS`].
@@ -143,13 +157,15 @@ pub enum QueryResult {
     Collections(Page<String, String>),
     /// As [`Self::Updates`], in id order.
     ChangedRecords(Page<RecordUpdate, String>, Option<IndexDefinition>),
+    /// All groups, and the definition that their index had.
+    Totals(Vec<GroupTotals>, IndexDefinition),
 }
 
 impl QueryResult {
     /// Returns the definition of the index that has selected the records.
     pub fn get_index(&self) -> Option<&IndexDefinition> {
         match self {
-            Self::Matches(_, index) => Some(index),
+            Self::Matches(_, index) | Self::Totals(_, index) => Some(index),
             Self::Updates(_, index) | Self::ChangedRecords(_, index) => index.as_ref(),
             _ => None,
         }

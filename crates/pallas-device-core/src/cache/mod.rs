@@ -13,6 +13,7 @@ mod lost_marks;
 mod overflow;
 mod pack;
 mod pack_set;
+mod pack_totals;
 mod packing;
 mod row_index;
 mod scan;
@@ -35,6 +36,7 @@ pub(super) use self::first_reads::FirstReads;
 use self::held_chunks::HeldChunks;
 use self::lost_marks::LostMarks;
 use self::pack_set::PackSet;
+pub(super) use self::pack_totals::TotalsScan;
 use self::packing::LooseRows;
 pub(super) use self::row_index::MAX_INDEX_COUNT;
 use self::row_index::RowIndex;
@@ -63,6 +65,8 @@ pub(super) struct Cache {
     pub evictions: Evictions,
     packs: PackSet,
     loose_rows: LooseRows,
+    /// Counts the entries that were stored or deleted.
+    row_change_count: u64,
     held_chunks: HeldChunks,
     /// Counts the changes that can alter which attachments the subscriptions should hold.
     pub holding_change_count: u64,

@@ -10,7 +10,7 @@ use itertools::Itertools;
 use pallas_codec::compression::{compress, decompress};
 use pallas_codec::entry::{RecordKey, WritePosition};
 use pallas_codec::versioned::{DecodeError, Format};
-use pallas_model::index::IndexEvaluation;
+use pallas_model::index::{IndexEvaluation, append_cell};
 use pallas_wire::compatibility::Release;
 use pallas_wire::index::{IndexCursor, IndexDefinition};
 use serde::de::DeserializeOwned;
@@ -28,6 +28,9 @@ const MAX_DECODED_BYTES: usize = 64 << 20;
 /// The terms of an index that exceed this size for each record, such as the words of long texts, are not stored.
 const MAX_STORED_TERM_BYTES: usize = 128;
 
+/// An app's reports use fewer fields of one collection.
+const MAX_COLUMN_COUNT: usize = 16;
+
 /// Has one bit for each record of a pack, in the order of their ids.
 pub(super) type RecordSet = u64;
 
@@ -39,8 +42,8 @@ pub(super) fn iter_indexes(records: RecordSet) -> impl Iterator<Item = usize> {
 }
 
 /// Byte strings in one allocation.
-#[derive(Debug, Default, Serialize, Deserialize)]
-struct ByteStrings {
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct ByteStrings {
     bytes: Bytes,
     ends: Vec<u32>,
 }
@@ -55,7 +58,7 @@ impl ByteStrings {
         Self { ends: strings.map(append_string).collect(), bytes: bytes.into_boxed_slice().into() }
     }
 
-    fn get_string(&self, index: usize) -> &[u8] {
+    pub fn get_string(&self, index: usize) -> &[u8] {
         let start = index.checked_sub(1).map_or(0, |previous| self.ends[previous]);
         &self.bytes[start as usize..self.ends[index] as usize]
     }
@@ -84,6 +87,9 @@ pub(super) struct Pack {
     pub live_records: RecordSet,
     #[serde(skip)]
     indexes: BTreeMap<IndexDefinition, IndexRows>,
+    /// By field, the cells of all records that totals have needed. They are not stored.
+    #[serde(skip)]
+    columns: BTreeMap<String, ByteStrings>,
 }
 
 impl Pack {
@@ -100,6 +106,7 @@ impl Pack {
             body_bytes: body.len() as u32,
             live_records: 0,
             indexes: BTreeMap::new(),
+            columns: BTreeMap::new(),
         };
         for (index, entry) in entries.iter().enumerate() {
             *pack.groups.entry(entry.subscription_mask).or_default() |= 1 << index;
@@ -187,17 +194,47 @@ impl Pack {
         self.indexes.insert(definition.clone(), IndexRows { terms, record_indexes });
     }
 
+    pub fn find_column(&self, field: &str) -> Option<ByteStrings> {
+        self.columns.get(field).cloned()
+    }
+
+    /// Returns the cells of `field` in `entries`, which are all entries of the pack, and keeps them if they are small.
+    pub fn add_column(&mut self, field: &str, entries: &[CacheEntry]) -> ByteStrings {
+        let mut bytes = Vec::new();
+        let append_entry = |entry: &CacheEntry| {
+            entry.state.value().into_iter().for_each(|value| append_cell(value, field, &mut bytes));
+            bytes.len() as u32
+        };
+        let column =
+            ByteStrings { ends: entries.iter().map(append_entry).collect(), bytes: bytes.into_boxed_slice().into() };
+        if column.bytes.len() <= MAX_STORED_TERM_BYTES * entries.len() {
+            if self.columns.len() == MAX_COLUMN_COUNT {
+                self.columns.clear();
+            }
+            self.columns.insert(field.into(), column.clone());
+        }
+        column
+    }
+
     /// Yields the rows of the live records in `interval`, in ascending order: those of `definition`, or else by id.
     pub fn scan_rows<'a>(
         &'a self,
         definition: Option<&IndexDefinition>,
-        (start, end): &Interval,
+        interval: &Interval,
     ) -> impl DoubleEndedIterator<Item = Row<'a>> + use<'a> {
+        self.scan_terms(definition, interval).map(|(term, index)| (term, self.get_id(index)))
+    }
+
+    /// As [`Self::scan_rows`], with the index of each row's record instead of its id.
+    pub fn scan_terms<'a>(
+        &'a self,
+        definition: Option<&IndexDefinition>,
+        (start, end): &Interval,
+    ) -> impl DoubleEndedIterator<Item = (&'a [u8], usize)> + use<'a> {
         let index = definition.map(|definition| &self.indexes[definition]);
         let get_record_index = move |offset| index.map_or(offset, |rows| usize::from(rows.record_indexes[offset]));
-        let get_row = move |offset| {
-            (index.map_or(&[][..], |rows| rows.terms.get_string(offset)), self.get_id(get_record_index(offset)))
-        };
+        let get_term = move |offset| index.map_or(&[][..], |rows| rows.terms.get_string(offset));
+        let get_row = |offset| (get_term(offset), self.get_id(get_record_index(offset)));
         let row_count = index.map_or(&self.ids, |rows| &rows.terms).ends.len();
         let count_rows_before = |cursor: &IndexCursor, is_inclusive: bool| {
             let bound = (&cursor.term.0[..], cursor.id.as_bytes());
@@ -209,7 +246,8 @@ impl Pack {
             Bound::Unbounded => row_count * usize::from(is_end),
         };
         let offsets = find_offset(start, false)..find_offset(end, true);
-        offsets.filter(move |&offset| self.live_records >> get_record_index(offset) & 1 != 0).map(get_row)
+        let rows = offsets.map(move |offset| (get_term(offset), get_record_index(offset)));
+        rows.filter(|(_, index)| self.live_records >> index & 1 != 0)
     }
 }
 

@@ -10,10 +10,11 @@ use pallas_codec::entry::RecordKey;
 use pallas_wire::index::{IndexCursor, IndexDefinition, IndexTerm};
 use pallas_wire::query::SortOrder;
 
-use super::pack::{Pack, RecordSet, iter_indexes};
+use super::pack::{ByteStrings, Pack, RecordSet, iter_indexes};
 use super::{CacheEntry, MAX_INDEX_COUNT, PageRange, Selector};
 use crate::rows::{load_row, load_row_with, store_row};
 use crate::storage::{Storage, StorageError, Table};
+use crate::work_budget::WorkBudget;
 
 /// The keys of both kinds of rows sort behind nearly all others of [`Table::Subscribed`], and differ from them in length.
 const BODY_PREFIX: [u8; 4] = [0xff, 0xff, 0xff, 0];
@@ -39,6 +40,8 @@ pub(super) struct PackSet {
     /// The entries of the packs that were read last, newest first.
     decoded: VecDeque<(PackId, Vec<CacheEntry>)>,
     batch: Option<RowBatch>,
+    /// Counts the changes of the packs and of their live records.
+    pub change_count: u64,
 }
 
 /// The first rows of `selector` past `after`.
@@ -84,6 +87,11 @@ impl PackSet {
         self.iter_packs().find(|(_, pack)| is_match(pack)).map(|(id, _)| id)
     }
 
+    /// Returns the first pack of `collection` whose id is at least `start_id`.
+    pub fn find_next_pack(&self, start_id: PackId, collection: &str) -> Option<(PackId, &Pack)> {
+        self.packs.range(start_id..).map(|(&id, pack)| (id, pack)).find(|(_, pack)| pack.collection == collection)
+    }
+
     pub fn get_pack(&self, id: PackId) -> Option<&Pack> {
         self.packs.get(&id)
     }
@@ -120,6 +128,24 @@ impl PackSet {
         Ok(self.decoded.iter().find(|(decoded_id, _)| *decoded_id == id).map(|(_, entries)| &entries[..]))
     }
 
+    /// Returns the cells of each of `fields` in pack `id`, or `None` if it is corrupt.
+    pub fn load_columns(
+        &mut self,
+        storage: &dyn Storage,
+        id: PackId,
+        fields: &[String],
+        budget: &mut WorkBudget,
+    ) -> Result<Option<Vec<ByteStrings>>, StorageError> {
+        let pack = self.packs.get_mut(&id).expect("the caller has found pack `id`");
+        if let Some(columns) = fields.iter().map(|field| pack.find_column(field)).collect() {
+            return Ok(Some(columns));
+        }
+        let row_key = create_row_key(BODY_PREFIX, id);
+        let entries = load_row_with(storage, Table::Subscribed, &row_key, |body| pack.decode_body(body))?;
+        budget.record_row(entries.iter().flatten().map(CacheEntry::get_value_size).sum::<usize>() * fields.len());
+        Ok(entries.map(|entries| fields.iter().map(|field| pack.add_column(field, &entries)).collect()))
+    }
+
     /// Stores the body of pack `id`. Unless that fails, the caller removes the other copies of its records, and then calls
     /// [`Self::insert_pack`].
     pub fn store_body(storage: &mut dyn Storage, id: PackId, body: &[u8]) -> Result<bool, StorageError> {
@@ -154,6 +180,7 @@ impl PackSet {
         id: PackId,
         records: RecordSet,
     ) -> Result<(), StorageError> {
+        self.change_count += 1;
         let live_records = self.packs[&id].live_records & !records;
         if live_records == 0 {
             return self.delete_pack(storage, id);
@@ -223,6 +250,7 @@ impl PackSet {
     }
 
     fn forget_pack(&mut self, id: PackId) {
+        self.change_count += 1;
         let Some(pack) = self.packs.remove(&id) else { return };
         for location in self.list_locations(id, &pack, pack.live_records) {
             self.locations.remove(&location);

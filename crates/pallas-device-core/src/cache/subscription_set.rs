@@ -169,10 +169,15 @@ impl Cache {
 
     /// Returns the newest snapshot at which a subscription holds all records of `selector`.
     pub fn find_covering_snapshot(&self, selector: &Selector) -> Option<Snapshot> {
-        let subscriptions = self.subscriptions.values().filter(|subscription| !subscription.has_descriptors());
-        let states = subscriptions.filter_map(Subscription::get_complete_state);
-        let snapshots = states.filter(|(own, _)| own.covers_selector(selector)).map(|(_, snapshot)| snapshot);
-        snapshots.max_by_key(|snapshot| snapshot.position)
+        Some(self.subscriptions[&self.find_covering_slot(selector)?].get_complete_state()?.1)
+    }
+
+    /// Returns the slot of the subscription with that snapshot.
+    pub fn find_covering_slot(&self, selector: &Selector) -> Option<Slot> {
+        let subscriptions = self.subscriptions.iter().filter(|(_, subscription)| !subscription.has_descriptors());
+        let states = subscriptions.filter_map(|(&slot, subscription)| Some((slot, subscription.get_complete_state()?)));
+        let covering = states.filter(|(_, (own, _))| own.covers_selector(selector));
+        covering.max_by_key(|(_, (_, snapshot))| snapshot.position).map(|(slot, _)| slot)
     }
 
     /// Returns whether a subscription may select the record of `entry` after its write. Unless `has_whole_write`, that

@@ -77,6 +77,7 @@ impl Cache {
     ) -> Result<(), StorageError> {
         let row_key = self.compute_row_key(&entry.key);
         let requested_mask = entry.subscription_mask;
+        self.row_change_count += 1;
         let was_packed = self.packs.find_record(&entry.key).is_some();
         self.unstored_marks.remove(&row_key);
         self.record_stored_mask(requested_mask);
@@ -166,6 +167,7 @@ impl Cache {
         let mut marked_keys = Vec::new();
         for (row_key, entry) in rows {
             storage.delete(table, &row_key)?;
+            self.row_change_count += 1;
             if entry.is_none_or(|entry| entry.marks.version.0 > 0) {
                 marked_keys.extend(RowKey::try_from(row_key));
             }

@@ -25,6 +25,8 @@ pub(super) const FALLBACK_TIMEOUT: Duration = Duration::from_millis(500);
 const MIN_BACKOFF: Duration = Duration::from_millis(5);
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
 
+const RECEIPT_POLL_INTERVAL: Duration = Duration::from_millis(50);
+
 #[derive(Debug)]
 pub(super) struct AppRead {
     read: Read,
@@ -35,6 +37,10 @@ pub(super) struct AppRead {
     deadline: Instant,
     /// The delay after the next unusable answer.
     backoff: Duration,
+    /// The end of the outbox at the start. Totals cannot be overlaid, so the server must have the writes below it.
+    outbox_end_index: u64,
+    /// The newest such write that an answer lacked. The query is repeated only once that is saved.
+    awaited_index: Option<u64>,
 }
 
 #[derive(Debug, Default)]
@@ -61,6 +67,8 @@ struct HeldAnswer {
 enum Transition {
     Fetch(HeldAnswer),
     BackOff(Option<HeldAnswer>),
+    /// Backs off until the write with this outbox index is saved.
+    AwaitWrite(u64),
     /// Has no output if the cache has already answered.
     Finish(Option<ReadOutput>),
 }
@@ -99,7 +107,18 @@ impl Client {
         let (query, consistency, deadline) = (read.query.clone(), read.consistency, now + read.timeout);
         let fallback_time = (consistency != Consistency::Confirmed).then(|| now + FALLBACK_TIMEOUT.min(read.timeout));
         let (state, is_stream) = (ReadState::Querying, read.is_stream);
-        let app_read = AppRead { read, state, is_answered: false, fallback_time, deadline, backoff: Duration::ZERO };
+        if self.legacy_server.is_some() && self.session.is_some() && matches!(query, Query::Totals(_)) {
+            if consistency == Consistency::Confirmed || !self.start_local_totals(storage, read_id, &read)? {
+                let message = "outside a subscription, totals need a server of release 0.5; upgrade the server";
+                let result = Err(ClientError::InvalidRequest(message.into()));
+                self.events.push_back(Event::ReadFinished { read_id, result });
+            }
+            return Ok(());
+        }
+        let (is_answered, backoff, awaited_index) = Default::default();
+        let outbox_end_index = self.outbox.indexes().end;
+        let app_read =
+            AppRead { read, state, is_answered, fallback_time, deadline, backoff, outbox_end_index, awaited_index };
         self.app_reads.insert(read_id, app_read);
         match self.check_server(consistency) {
             Ok(()) if is_stream => self.following.waiting_reads.push(read_id),
@@ -136,6 +155,9 @@ impl Client {
             return Ok(());
         }
         let may_fall_back = read.consistency != Consistency::Confirmed && error.is_transient();
+        if may_fall_back && self.start_local_totals(storage, read_id, &read)? {
+            return Ok(());
+        }
         let local_result = if may_fall_back { self.find_local_result(storage, &read, true)? } else { None };
         let result = self.access.check(|_| true).and(local_result.unwrap_or(Err(error)));
         self.events.push_back(Event::ReadFinished { read_id, result });
@@ -150,13 +172,14 @@ impl Client {
         answer: &QueryAnswer,
     ) -> Result<bool, ClientError> {
         let read = self.app_reads.get(&read_id).map(|app_read| &app_read.read);
-        let Some(Read { query: Query::Index { name, .. }, consistency, .. }) = read else { return Ok(false) };
+        let Some(Read { query, consistency, .. }) = read else { return Ok(false) };
+        let Some(name) = query.get_index_name() else { return Ok(false) };
         let used_definition = match &answer.result {
-            Ok(QueryResult::Matches(_, definition)) => Some(definition),
+            Ok(result) => result.get_index(),
             Err(QueryError::UnknownIndex(_)) => None,
             _ => return Ok(false),
         };
-        let key = RecordKey { collection: INDEX_COLLECTION.into(), id: name.clone() };
+        let key = RecordKey { collection: INDEX_COLLECTION.into(), id: name.into() };
         let mut entry = self.cache.load_entry(storage, &key)?;
         self.overlay.apply_outbox(storage, &self.outbox, &mut entry)?;
         let definition = entry.state.value().and_then(|value| parse_index_definition(value).ok());
@@ -194,18 +217,24 @@ impl Client {
     ) -> Result<Option<Instant>, StorageError> {
         let due_reads = self.app_reads.extract_if(.., |_, app_read| app_read.get_next_deadline() <= now);
         for (read_id, mut app_read) in Vec::from_iter(due_reads) {
+            let awaits_write = app_read.awaited_index >= Some(self.outbox.pending_indexes().start);
             if app_read.deadline <= now {
                 self.app_reads.insert(read_id, app_read);
-                self.fail_read(storage, read_id, ClientError::Timeout)?;
+                let error = if awaits_write { ClientError::PendingWrites } else { ClientError::Timeout };
+                self.fail_read(storage, read_id, error)?;
                 continue;
             }
-            if app_read.fallback_time.take_if(|time| *time <= now).is_some()
-                && let Some(result) = self.find_local_result(storage, &app_read.read, false)?
-            {
-                app_read.is_answered = true;
-                self.events.push_back(Event::ReadFinished { read_id, result });
+            if app_read.fallback_time.take_if(|time| *time <= now).is_some() {
+                let result = self.find_local_result(storage, &app_read.read, false)?;
+                app_read.is_answered = result.is_some() || self.start_local_totals(storage, read_id, &app_read.read)?;
+                self.events.extend(result.map(|result| Event::ReadFinished { read_id, result }));
             }
             match std::mem::take(&mut app_read.state) {
+                ReadState::BackingOff { .. } if app_read.is_answered && app_read.awaited_index.is_some() => {}
+                ReadState::BackingOff { held, .. } if awaits_write => {
+                    let state = ReadState::BackingOff { retry_time: now + RECEIPT_POLL_INTERVAL, held };
+                    self.app_reads.insert(read_id, AppRead { state, ..app_read });
+                }
                 ReadState::BackingOff { retry_time, held: Some(held) } if retry_time <= now => {
                     self.send_fetches(read_id, app_read, held);
                 }
@@ -265,6 +294,10 @@ impl Client {
                 let backoff = (app_read.backoff * 2).clamp(MIN_BACKOFF, MAX_BACKOFF);
                 self.app_reads.insert(read_id, AppRead { state, backoff, ..app_read });
             }
+            Transition::AwaitWrite(index) => {
+                let state = ReadState::BackingOff { retry_time: now + MIN_BACKOFF, held: None };
+                self.app_reads.insert(read_id, AppRead { state, awaited_index: Some(index), ..app_read });
+            }
             Transition::Finish(output) => {
                 self.events.extend(output.map(|output| Event::ReadFinished { read_id, result: Ok(output) }));
             }
@@ -284,7 +317,7 @@ impl Client {
     fn evaluate_answer(
         &mut self,
         storage: &mut dyn Storage,
-        AppRead { read, is_answered, .. }: &AppRead,
+        AppRead { read, is_answered, outbox_end_index, .. }: &AppRead,
         mut observation: Observation,
     ) -> Result<Transition, StorageError> {
         if !self.can_overlay(&read.query, &observation) {
@@ -307,6 +340,14 @@ impl Client {
         }
         if *is_answered {
             return Ok(Transition::Finish(None));
+        }
+        if let QueryResult::Totals(_, definition) = &observation.result
+            && read.consistency != Consistency::Confirmed
+            && let writes =
+                self.outbox.keys.find_by_collection(&definition.collection, observation.snapshot.outbox_end_index)
+            && let Some(index) = writes.take_while(|index| index < outbox_end_index).last()
+        {
+            return Ok(Transition::AwaitWrite(index));
         }
         let Some(basis) = create_page_basis(read, &observation) else {
             return Ok(Transition::Finish(Some(self.create_output(storage, read, observation)?)));

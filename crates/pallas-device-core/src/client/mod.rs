@@ -27,6 +27,7 @@ mod site_space;
 mod snapshots;
 mod subscriber;
 mod subscription_reads;
+mod totals;
 mod unexplained_edits;
 mod uploads;
 mod view;
@@ -61,6 +62,7 @@ use self::reads::Reads;
 use self::release::WriteRelease;
 use self::snapshots::Snapshots;
 use self::subscription_reads::SubscriptionRead;
+use self::totals::LocalTotals;
 use self::unexplained_edits::HeldReceipts;
 pub use self::uploads::PendingUpload;
 use super::cache::{Cache, FirstReads};
@@ -98,6 +100,7 @@ pub struct Client {
     snapshots: Snapshots,
     held_attachments: HeldAttachments,
     subscription_reads: Vec<SubscriptionRead>,
+    local_totals: VecDeque<LocalTotals>,
     following: Following,
     held_receipts: HeldReceipts,
     pub(crate) ages: SubscriptionAges,
@@ -149,6 +152,7 @@ impl Client {
             snapshots: Snapshots::default(),
             held_attachments: HeldAttachments::load(storage)?,
             subscription_reads: Vec::new(),
+            local_totals: VecDeque::new(),
             following: Following::default(),
             held_receipts: HeldReceipts::default(),
             ages: SubscriptionAges::load(storage)?,
@@ -349,6 +353,7 @@ impl Client {
         self.update_follows(now, storage)?;
         let read_deadline = self.expire_reads(now, storage)?;
         let subscription_read_deadline = self.finish_subscription_reads(now, storage)?;
+        let has_local_totals = self.continue_local_totals(storage)?;
         self.end_replaced_uploads(storage)?;
         let release_deadline = self.release_sealed_writes(storage)?.then_some(now);
         self.advance_background_uploads(storage)?;
@@ -364,7 +369,7 @@ impl Client {
             .into_iter()
             .flatten()
             .chain(inquiry_deadline)
-            .chain((has_unprepared_read || self.cache.is_scanning()).then_some(now))
+            .chain((has_unprepared_read || has_local_totals || self.cache.is_scanning()).then_some(now))
             .chain(subscription_read_deadline)
             .min();
 

@@ -74,6 +74,7 @@ fn convert_result(result: QueryResult) -> ReadValue {
         QueryResult::Entries(page) => ReadValue::Entries(page),
         QueryResult::Conflicts(page) => ReadValue::Conflicts(page),
         QueryResult::Collections(page) => ReadValue::Collections(page),
+        QueryResult::Totals(groups, _) => ReadValue::Totals(groups),
         QueryResult::Receipt(receipt) => ReadValue::Receipt(receipt),
         QueryResult::Position | QueryResult::Updates(..) | QueryResult::ChangedRecords(..) => ReadValue::Position,
     }

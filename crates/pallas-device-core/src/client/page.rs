@@ -35,19 +35,32 @@ pub(super) struct PageBasis<'a> {
 }
 
 impl PageBasis<'_> {
-    fn find_row(&self, entry: &CacheEntry) -> Option<IndexCursor> {
+    pub fn find_row(&self, entry: &CacheEntry) -> Option<IndexCursor> {
         self.range.find_row(entry).filter(|_| self.scope.is_none_or(|scope| scope.find_row(entry).is_some()))
     }
 }
 
 /// The records that are fetched or have writes in the outbox, as far as the page has needed them.
-#[derive(Default)]
-struct OverlaidRecords {
-    entries: BTreeMap<RecordKey, CacheEntry>,
+#[derive(Debug)]
+pub(super) struct OverlaidRecords {
+    pub entries: BTreeMap<RecordKey, CacheEntry>,
     /// The records that an edit may move into the page. The device has no copy, or one that is older than the server's page.
-    missing_keys: Vec<RecordKey>,
+    pub missing_keys: Vec<RecordKey>,
     /// That of the page's snapshot, or of the oldest copy that the page depends on.
-    position: WritePosition,
+    pub position: WritePosition,
+}
+
+impl OverlaidRecords {
+    pub fn new(position: WritePosition) -> Self {
+        Self { entries: BTreeMap::new(), missing_keys: Vec::new(), position }
+    }
+
+    /// Notes that the answer includes `entry`.
+    pub fn record_item(&mut self, entry: &CacheEntry) {
+        if !entry.overlay.is_replaced {
+            self.position = self.position.min(entry.snapshot.position);
+        }
+    }
 }
 
 impl Client {
@@ -88,9 +101,7 @@ impl Client {
             if is_full {
                 break last_row;
             }
-            if !entry.overlay.is_replaced {
-                records.position = records.position.min(entry.snapshot.position);
-            }
+            records.record_item(&entry);
             byte_count += entry.get_value_size();
             items.push(entry);
             last_row = Some(row);
@@ -121,15 +132,14 @@ impl Client {
             self.outbox.index_terms(storage, definition, budget)?;
             keys.extend(self.outbox.keys.list_edited_keys(scope));
         }
-        let mut records =
-            OverlaidRecords { position: basis.snapshot.unwrap_or_default().position, ..Default::default() };
+        let mut records = OverlaidRecords::new(basis.snapshot.unwrap_or_default().position);
         for key in keys.into_iter().chain(basis.fetched.keys().cloned()) {
             self.load_page_entry(storage, basis, &mut records, key)?;
         }
         Ok(records)
     }
 
-    fn load_page_entry(
+    pub(super) fn load_page_entry(
         &mut self,
         storage: &mut dyn Storage,
         basis: &PageBasis<'_>,

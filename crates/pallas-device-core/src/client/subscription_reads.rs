@@ -35,6 +35,7 @@ impl Client {
             Consistency::Confirmed => Err(ClientError::InvalidRequest(
                 "`subscription` is answered on the device; omit it or `consistency=confirmed`".into(),
             )),
+            _ if self.start_local_totals(storage, read_id, &read)? => return Ok(()),
             _ => ClientError::split_storage_error(self.query_subscription(storage, &name, &read.query))?,
         };
         if let Ok(ReadOutput { value: ReadValue::Records(page), .. }) = &result

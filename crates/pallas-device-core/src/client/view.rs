@@ -12,7 +12,7 @@ use pallas_wire::query::{Page, Query, QueryError, Selection, SortOrder};
 
 use super::Client;
 use super::page::PageBasis;
-use crate::cache::{CacheEntry, CachedState, PageRange, Selector, create_id_row};
+use crate::cache::{CacheEntry, CachedState, PageRange, Selector, Slot, create_id_row};
 use crate::storage::{Storage, StorageError};
 use crate::{ClientError, ReadOutput, ReadValue, Source};
 
@@ -79,20 +79,33 @@ impl Client {
         query: &Query,
     ) -> Result<ReadOutput, ClientError> {
         self.access.check(|_| true)?;
-        let slot = self.cache.find_slot(name);
-        let slot = slot.ok_or_else(|| ClientError::NotFound(format!("subscription {name:?} does not exist")))?;
-        let report_incomplete = || ClientError::IncompleteSubscription(name.into());
-        let scope = self.cache.subscriptions[&slot].get_complete_state().ok_or_else(report_incomplete)?.0.clone();
         let query = PageQuery::from_query(query).ok_or_else(|| {
             ClientError::InvalidRequest("a subscription answers only queries of current records".into())
         })?;
-        let range = self.resolve_range(storage, &query)?;
-        let (expected, actual) = (scope.collection(), range.selector.collection());
+        let (range, slot) = self.resolve_subscription_range(storage, name, &query)?;
+        let report_incomplete = || ClientError::IncompleteSubscription(name.into());
+        let scope = self.cache.subscriptions[&slot].get_complete_state().ok_or_else(report_incomplete)?.0.clone();
+        self.view_local_page(storage, &range, query.limit, Some(&scope), false)?.ok_or_else(report_incomplete)
+    }
+
+    /// Returns the range of `query` and the slot of the subscription `name`, if that is complete and has its collection.
+    pub(super) fn resolve_subscription_range(
+        &mut self,
+        storage: &mut dyn Storage,
+        name: &str,
+        query: &PageQuery,
+    ) -> Result<(PageRange, Slot), ClientError> {
+        let slot = self.cache.find_slot(name);
+        let slot = slot.ok_or_else(|| ClientError::NotFound(format!("subscription {name:?} does not exist")))?;
+        let state = self.cache.subscriptions[&slot].get_complete_state();
+        let expected = state.ok_or_else(|| ClientError::IncompleteSubscription(name.into()))?.0.collection().to_owned();
+        let range = self.resolve_range(storage, query)?;
+        let actual = range.selector.collection();
         if expected != actual {
             let message = format!("subscription {name:?} holds collection {expected:?}, not {actual:?}");
             return Err(ClientError::InvalidRequest(message));
         }
-        self.view_local_page(storage, &range, query.limit, Some(&scope), false)?.ok_or_else(report_incomplete)
+        Ok((range, slot))
     }
 
     /// Returns `None` if the record's state is unknown.

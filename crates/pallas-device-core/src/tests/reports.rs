@@ -1,4 +1,4 @@
-//! Compares the queries of an index on several fields with a naive model, online and offline.
+//! Compares the pages and totals of an index on several fields with a naive model, online and offline.
 
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
@@ -7,9 +7,12 @@ use itertools::Itertools;
 use pallas_codec::entry::Operation::{Delete, Increment, Patch, Put};
 use pallas_codec::entry::RecordKey;
 use pallas_model::record::apply_operation;
+use pallas_wire::client_message::ClientRequest;
 use pallas_wire::collection::INDEX_COLLECTION;
+use pallas_wire::compatibility::Release;
 use pallas_wire::index::IndexCondition;
 use pallas_wire::query::{Query, Selection, SortOrder};
+use pallas_wire::totals::{Aggregation, GroupTotals, TotalsQuery};
 use pallas_wire::write::Change;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -17,7 +20,7 @@ use rand_chacha::ChaCha8Rng;
 use serde_json::{Value, json};
 
 use super::fixture::{COLLECTION, Fixture, create_change};
-use crate::{ReadOutput, ReadValue, Source};
+use crate::{ClientError, Consistency, Read, ReadOutput, ReadValue, Source};
 
 const FIELDS: [&str; 3] = ["ward", "status", "stay.date"];
 
@@ -245,5 +248,119 @@ fn a_record_whose_arrays_have_too_many_combinations_is_found_last() {
         assert_eq!(list_ids("[5, 1999]").unwrap(), ["scalars", "arrays"]);
         assert_eq!(list_ids("[5, 1999, null]").unwrap(), ["scalars"]);
         fixture.disconnect();
+    }
+}
+
+fn create_totals_query(condition: IndexCondition, group_by: Option<&str>) -> Query {
+    let aggregation = Aggregation { group_by: group_by.map(String::from), sum_fields: vec!["cents".into()] };
+    Query::Totals(TotalsQuery { name: "list".into(), condition, aggregation }.into())
+}
+
+fn create_sum_query() -> Query {
+    create_totals_query(IndexCondition::Range { min: None, max: None }, None)
+}
+
+/// Returns the key in lower case, the count and the sum of each group.
+fn convert_groups(value: ReadValue) -> Vec<(String, u64, i64)> {
+    let ReadValue::Totals(groups) = value else { panic!("unexpected result {value:?}") };
+    let convert_group =
+        |group: GroupTotals| (group.key.to_lowercase(), group.record_count, group.sums[0].parse().unwrap());
+    groups.into_iter().map(convert_group).collect()
+}
+
+#[test]
+fn totals_equal_those_of_a_naive_model() {
+    run_model(|fixture, records, condition| {
+        let field = *FIELDS.choose(&mut fixture.rng).unwrap();
+        let output = fixture.read_output(create_totals_query(condition.to_index_condition(), Some(field))).unwrap();
+        let matches = records.values().filter(|record| condition.find_row(record).is_some());
+        let rows = matches.flat_map(|record| list_values(record, field).into_iter().map(move |key| (key, record)));
+        let rows = rows.sorted_by(|left, right| compare_values(&left.0, &right.0)).collect_vec();
+        let sum_group = |rows: &[(Value, &Value)]| {
+            let sum = rows.iter().filter_map(|(_, record)| record["cents"].as_i64()).sum::<i64>();
+            (rows[0].0.to_string().to_lowercase(), rows.len() as u64, sum)
+        };
+        let expected = rows.chunk_by(|left, right| compare_values(&left.0, &right.0).is_eq()).map(sum_group);
+        let is_current = is_current(fixture, &output);
+        if is_current {
+            assert_eq!(convert_groups(output.value), expected.collect_vec(), "{condition:?}");
+        }
+        is_current && !rows.is_empty()
+    });
+}
+
+/// Returns a device beside 100 records with 10 cents each.
+fn create_stock(server_release: Release, is_subscribed: bool) -> Fixture {
+    let mut fixture = Fixture::create_online_with(server_release);
+    fixture.storage.slice_row_count = Some(4);
+    define_index(&mut fixture, "list", json!("ward"));
+    for number in 0..100 {
+        fixture.server.save_change(create_change(&format!("p{number}"), Put, json!({"ward": 3, "cents": 10})));
+    }
+    if is_subscribed {
+        super::subscriptions::subscribe_to_prefix(&mut fixture, "");
+    }
+    fixture.send_notice();
+    fixture.exchange_messages();
+    fixture
+}
+
+#[test]
+fn totals_see_each_transfer_whole_and_finish_while_transfers_continue() {
+    for transfer_count in [1, 5, 20, 60, 1000] {
+        let mut fixture = create_stock(Release::CURRENT, true);
+        fixture.disconnect();
+        let read_id = fixture.start_read(create_sum_query(), Consistency::Available);
+        let mut slice_count = 0;
+        while fixture.find_result(read_id).is_none() {
+            fixture.take_requests();
+            slice_count += 1;
+            assert!(slice_count < 1000, "the read never finishes");
+            let create_increment = |cents| {
+                create_change(&format!("p{}", fixture.rng.random_range(0..100)), Increment, json!({"cents": cents}))
+            };
+            let changes = [7, -7].map(create_increment);
+            if slice_count <= transfer_count {
+                fixture.submit_changes(changes.into()).unwrap();
+            }
+        }
+        assert!(slice_count > 10);
+        assert_eq!(convert_groups(fixture.find_result(read_id).unwrap().unwrap().value), [("null".into(), 100, 1000)]);
+    }
+}
+
+#[test]
+fn totals_of_a_server_wait_for_the_pending_writes_of_their_collection() {
+    let mut fixture = create_stock(Release::CURRENT, false);
+    fixture.submit_write("p0", Increment, json!({"cents": 1}));
+    let offers = fixture.take_requests();
+    let read_ids =
+        [Consistency::Available, Consistency::Confirmed].map(|mode| fixture.start_read(create_sum_query(), mode));
+    fixture.run_round_trip();
+    assert_eq!(convert_groups(fixture.find_result(read_ids[1]).unwrap().unwrap().value)[0].2, 1000);
+    fixture.now = fixture.now + Read::DEFAULT_TIMEOUT / 2;
+    assert!(!fixture.take_requests().iter().any(|request| matches!(request, ClientRequest::Read(_))));
+    fixture.advance_time(Read::DEFAULT_TIMEOUT);
+    assert_eq!(fixture.find_result(read_ids[0]), Some(Err(ClientError::PendingWrites)));
+
+    let read_id = fixture.start_read(create_sum_query(), Consistency::Available);
+    fixture.run_round_trip();
+    for offer in offers {
+        fixture.server.create_reply(offer).into_iter().for_each(|reply| fixture.deliver_reply(reply));
+    }
+    fixture.exchange_messages();
+    assert_eq!(convert_groups(fixture.find_result(read_id).unwrap().unwrap().value)[0].2, 1001);
+}
+
+#[test]
+fn only_a_subscription_answers_totals_offline_or_with_a_server_of_release_0_4() {
+    for is_subscribed in [false, true] {
+        let mut fixture = create_stock(Release::V0_4, is_subscribed);
+        for expected_code in ["invalid_request", "offline"] {
+            let result = fixture.read_output(create_sum_query());
+            let result = result.map(|output| convert_groups(output.value)[0].1).map_err(|error| error.get_code());
+            assert_eq!(result, if is_subscribed { Ok(100) } else { Err(expected_code) });
+            fixture.disconnect();
+        }
     }
 }

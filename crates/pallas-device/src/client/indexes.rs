@@ -1,13 +1,16 @@
 //! Secondary indexes and subscriptions.
 
 use pallas_codec::entry::{Operation, WriteId};
-use pallas_device_core::{ClientError, SubscriptionStatus};
+use pallas_device_core::{ClientError, Consistency, Read, ReadValue, SubscriptionStatus};
+use pallas_model::index::validate_aggregation;
 use pallas_wire::collection::INDEX_COLLECTION;
 use pallas_wire::compatibility::FormatLevel;
 use pallas_wire::index::{IndexCondition, IndexCursor, IndexDefinition};
 use pallas_wire::query::{Query, QueryError, Selection};
+use pallas_wire::totals::{Aggregation, GroupTotals, TotalsQuery};
 use pallas_wire::write::Change;
 
+use super::reads::report_unexpected_answer;
 use super::{Answer, Device, ListOptions, RecordPage, create_key};
 
 impl Device {
@@ -44,6 +47,27 @@ impl Device {
             options,
         )
         .await
+    }
+
+    /// Counts and sums the records whose indexed field satisfies `condition`, by group, from one state.
+    ///
+    /// `consistency` and `subscription` act as in [`ListOptions`]. A server answers once it has this device's earlier writes.
+    pub async fn compute_totals(
+        &self,
+        name: &str,
+        condition: IndexCondition,
+        aggregation: Aggregation,
+        consistency: Consistency,
+        subscription: Option<String>,
+    ) -> Result<Answer<Vec<GroupTotals>>, ClientError> {
+        validate_aggregation(&aggregation)?;
+        let query = Query::Totals(TotalsQuery { name: name.into(), condition, aggregation }.into());
+        let answer = self.run_read(Read { subscription, ..Read::new(query, consistency) }).await?;
+        self.record_shown_position(answer.cursor, None);
+        answer.try_map(|value| match value {
+            ReadValue::Totals(groups) => Ok(groups),
+            _ => Err(report_unexpected_answer()),
+        })
     }
 
     /// Keeps the records of `selection` on the device, across restarts and rebuilds. Repeating a call changes nothing.

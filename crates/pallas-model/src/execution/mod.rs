@@ -6,6 +6,7 @@ mod memory_snapshots;
 mod pagination;
 pub mod push;
 pub mod snapshot;
+mod totals;
 
 use std::collections::{HashMap, HashSet};
 
@@ -69,6 +70,15 @@ pub trait QuerySource: LogReader {
     /// Returns where queries remember the rows that they need not read again, if they may.
     fn get_empty_ranges(&self) -> Option<&EmptyRanges> {
         None
+    }
+
+    /// Divides `ids` into chunks, and returns the result of `read_chunk` for each. It may call that in parallel.
+    fn map_id_chunks<T: Send>(
+        &self,
+        ids: &[String],
+        read_chunk: impl Fn(&Self, &[String]) -> Result<T, Self::Error> + Sync,
+    ) -> Result<Vec<T>, Self::Error> {
+        Ok(vec![read_chunk(self, ids)?])
     }
 
     fn find_index(&self, name: &str) -> Result<Option<IndexDefinition>, Self::Error> {
@@ -138,6 +148,7 @@ pub fn execute_query<S: QuerySource + ?Sized>(
                 Err(error) => return Ok(Err(error)),
             }
         }
+        Query::Totals(ref query) => return totals::compute_totals(source, query, access),
         Query::Collections { ref after, limit } => {
             let names = scan_collections(source, after.as_deref().unwrap_or_default());
             let readable = names.filter(|name| name.as_ref().map_or(true, |name| access.can_read(name)));

@@ -12,8 +12,10 @@ use super::{TermMatcher, TermRange, collect_field_terms, resolve_range};
 const MAX_ROW_BYTES: usize = 1 << 20;
 
 /// Sorts behind every other term. Each query reads the records that have it.
+pub(super) const OVERFLOW_TERM: &[u8] = &[u8::MAX];
+
 pub(super) fn create_overflow_term() -> IndexTerm {
-    IndexTerm(vec![u8::MAX])
+    IndexTerm(OVERFLOW_TERM.into())
 }
 
 /// For each field, the distinct terms that a JSON object has in it, ascending. `None` if it lacks the top-level member.

@@ -5,8 +5,8 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use super::TermRange;
-use super::compound::create_overflow_term;
-use super::term::TermEncoding;
+use super::compound::{OVERFLOW_TERM, create_overflow_term};
+use super::term::{MAX_ROW_TERM_BYTES, TermEncoding};
 use super::words::{list_compounds, split_tokens, split_words};
 use pallas_wire::index::IndexTerm;
 
@@ -111,6 +111,11 @@ impl TermMatcher {
         };
         let overflow_range = (!self.field_ranges.is_empty()).then(|| create_overflow_term().into_prefix_range());
         self.ranges.iter().map(convert_range).chain(overflow_range).collect()
+    }
+
+    /// Returns whether a current row with `term`, which is in [`Self::get_ranges`], proves that its record matches.
+    pub fn is_conclusive_row(&self, term: &[u8]) -> bool {
+        self.tokens.is_empty() && term.len() < MAX_ROW_TERM_BYTES && term != OVERFLOW_TERM
     }
 
     /// Returns the term under which a record with the ascending `terms` is listed, or `None` if it does not match.

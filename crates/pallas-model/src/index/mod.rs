@@ -9,6 +9,7 @@ mod term;
 #[cfg(test)]
 mod tests;
 mod text;
+mod totals;
 mod words;
 
 use pallas_codec::entry::Operation;
@@ -19,6 +20,7 @@ use crate::panic_guard::catch_panic;
 use compound::FieldTerms;
 pub use matcher::TermMatcher;
 pub(crate) use term::TermEncoding;
+pub use totals::{Totals, append_cell, validate_aggregation};
 
 /// The terms in one contiguous part of an index.
 pub type TermRange = std::ops::Range<IndexTerm>;

@@ -14,7 +14,7 @@ const STRING_TAG: u8 = 3;
 
 /// A row of an index holds only this prefix of its term, which bounds pages and cursors. Conditions apply to whole terms.
 /// It is about the most whose cursor fits into a URL, so the order differs from that of 0.3.0 only where paging failed.
-const MAX_ROW_TERM_BYTES: usize = 30_000;
+pub(super) const MAX_ROW_TERM_BYTES: usize = 30_000;
 
 /// Constructs and inspects the bytes of a term.
 pub(crate) trait TermEncoding: Sized {

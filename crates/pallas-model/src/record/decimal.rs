@@ -5,7 +5,7 @@ const MAX_SCALE: u32 = 38;
 
 /// The number `mantissa` / 10^`scale`. Trailing zeros count, so `40.00` minus `1` is `39.00`.
 #[derive(Clone, Copy, Debug, Default)]
-pub(super) struct Decimal {
+pub(crate) struct Decimal {
     mantissa: i128,
     scale: u32,
 }

@@ -15,11 +15,13 @@ mod validation;
 #[cfg(test)]
 mod tests;
 
+pub(crate) use decimal::Decimal;
 pub use document::{OperationConflict, apply_operation, apply_operations, are_records_equal};
 pub use evaluation::{EvaluatedWrites, Evaluator, MAX_RESULT_BYTES, append_writes, create_entries};
 pub use log_reader::LogReader;
 pub use placeholders::is_placeholder_superseded;
 pub use replay::{KeyState, RETRACTION_AUTHOR, RecordReplay, RecordState};
+pub(crate) use validation::validate_field;
 pub use validation::{
     InvalidChange, MAX_COLLECTION_BYTES, MAX_ID_BYTES, MAX_NESTING_DEPTH, parse_index_definition, validate_change,
     validate_collection, validate_key,

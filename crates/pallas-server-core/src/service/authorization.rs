@@ -33,7 +33,7 @@ pub fn is_query_permitted(access: &Access, query: &Query) -> bool {
         // The execution of these omits unreadable collections.
         Query::Collections { .. } | Query::Changes { .. } | Query::Conflicts { .. } => true,
         // See `is_result_permitted`.
-        Query::Index { .. } | Query::Updates { selection: Selection::Index { .. }, .. } => true,
+        Query::Index { .. } | Query::Totals(_) | Query::Updates { selection: Selection::Index { .. }, .. } => true,
     }
 }
 

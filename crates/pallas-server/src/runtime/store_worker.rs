@@ -27,6 +27,8 @@ use crate::timing::run_timed_step;
 const POINT_READ_THREAD_COUNT: usize = 4;
 /// Scans have a pool of their own, so that devices which read the whole history delay no point read.
 const SCAN_THREAD_COUNT: usize = 2;
+/// Totals can take seconds, in which they must delay no page. A large one starts further threads.
+const TOTALS_THREAD_COUNT: usize = 2;
 const RECEIPT_THREAD_COUNT: usize = 2;
 /// Enough to encode bundles as fast as a 50 Mbit/s link delivers their writes.
 const BUNDLE_THREAD_COUNT: usize = 3;
@@ -38,6 +40,7 @@ pub(super) struct StoreWorker {
     ordered_effects: mpsc::Sender<(Epoch, StoreEffect)>,
     point_read_pool: ReadPool,
     scan_pool: ReadPool,
+    totals_pool: ReadPool,
     frame_pool: ReadPool,
     bundle_pool: rayon::ThreadPool,
     snapshot_pool: rayon::ThreadPool,
@@ -57,6 +60,7 @@ impl StoreWorker {
             ordered_effects,
             point_read_pool: ReadPool::new("point-read", POINT_READ_THREAD_COUNT)?,
             scan_pool: ReadPool::new("scan", SCAN_THREAD_COUNT)?,
+            totals_pool: ReadPool::new("totals", TOTALS_THREAD_COUNT)?,
             frame_pool: ReadPool::new("frame", 1)?,
             bundle_pool: Priority::Normal.create_pool("bundle", BUNDLE_THREAD_COUNT)?,
             snapshot_pool: Priority::Background.create_pool("snapshot", SNAPSHOT_THREAD_COUNT)?,
@@ -66,6 +70,7 @@ impl StoreWorker {
     pub fn submit(&self, epoch: Epoch, effect: StoreEffect) {
         let pool = match &effect {
             StoreEffect::Answer { request, .. } if matches!(request.query, Query::Get { .. }) => &self.point_read_pool,
+            StoreEffect::Answer { request, .. } if matches!(request.query, Query::Totals(_)) => &self.totals_pool,
             StoreEffect::Answer { .. } => &self.scan_pool,
             StoreEffect::BuildFrames(_) => &self.frame_pool,
             StoreEffect::PrepareBundle { .. } | StoreEffect::DecodeBlock { .. } | StoreEffect::DecodeBundle { .. } => {

@@ -215,11 +215,11 @@ impl RecordStore {
 
     fn select_view(&self, query: &Query) -> Arc<View> {
         let view = self.shared.get_view();
+        if let Some(name) = query.get_index_name().filter(|name| view.is_index_building(name)) {
+            self.maintenance.request_pass();
+            return self.shared.wait_for_view(|view| !view.is_index_building(name), INDEX_BUILD_TIMEOUT);
+        }
         match query {
-            Query::Index { name, .. } if view.is_index_building(name) => {
-                self.maintenance.request_pass();
-                self.shared.wait_for_view(|view| !view.is_index_building(name), INDEX_BUILD_TIMEOUT)
-            }
             // Each conflict needs a past state, and the shared checkpoints keep only the newest of a record.
             Query::Conflicts { .. } => {
                 Arc::new(View { checkpoints: view.checkpoints.create_without_states().into(), ..View::clone(&view) })

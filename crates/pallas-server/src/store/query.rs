@@ -17,6 +17,12 @@ use super::get_next_position;
 use super::layer::Order;
 use super::rows::merge_distinct_rows;
 use super::view::{View, get_replayed_bytes};
+use super::workers::{Priority, map_in_parallel};
+
+/// Several chunks for each worker even out their costs.
+const MAX_CHUNK_COUNT: usize = 24;
+/// Reading fewer records takes less time than starting a thread.
+const MIN_CHUNK_IDS: usize = 64;
 
 type Rows<'a, T> = execution::Rows<'a, T, StoreError>;
 
@@ -99,6 +105,15 @@ impl QuerySource for View {
 
     fn get_empty_ranges(&self) -> Option<&EmptyRanges> {
         Some(&self.checkpoints.empty_ranges)
+    }
+
+    fn map_id_chunks<T: Send>(
+        &self,
+        ids: &[String],
+        read_chunk: impl Fn(&Self, &[String]) -> Result<T> + Sync,
+    ) -> Result<Vec<T>> {
+        let chunks = ids.chunks(ids.len().div_ceil(MAX_CHUNK_COUNT).max(MIN_CHUNK_IDS));
+        map_in_parallel(chunks.map(Ok), Priority::Background, |ids| read_chunk(self, ids))
     }
 
     fn find_index(&self, name: &str) -> Result<Option<IndexDefinition>> {

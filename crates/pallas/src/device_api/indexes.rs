@@ -1,12 +1,14 @@
 //! Secondary indexes and subscriptions.
 
+use std::collections::BTreeMap;
+
 use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
 use axum::response::IntoResponse;
 use pallas_device::{
-    AttachmentStatus, ClientError, Consistency, Device, IndexCondition, ListOptions, Page, Selection, SortOrder,
-    SubscriptionStatus, WritePosition,
+    Aggregation, Answer, AttachmentStatus, ClientError, Consistency, Device, GroupTotals, IndexCondition, ListOptions,
+    Page, Selection, SortOrder, Source, SubscriptionStatus, WritePosition,
 };
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
@@ -14,7 +16,7 @@ use serde_json::{Value, json};
 
 use super::extract::{NoParameters, Path, Query, Reader, read_settings};
 use super::reads::{Limit, PageParameters};
-use super::representation::{RecordBody, respond_with_page};
+use super::representation::{JsonText, RecordBody, respond_with_page};
 use super::writes::WaitParameters;
 use super::{ApiError, ApiResult};
 
@@ -53,6 +55,37 @@ pub struct IndexParameters {
     subscription: Option<String>,
     order: SortOrder,
     partial: bool,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct TotalsParameters {
+    equal: Option<String>,
+    prefix: Option<String>,
+    min: Option<String>,
+    max: Option<String>,
+    r#type: OperandType,
+    group_by: Option<String>,
+    /// Fields joined by commas.
+    sum: Option<String>,
+    consistency: Consistency,
+    subscription: Option<String>,
+}
+
+#[derive(Serialize)]
+struct TotalsBody<'a> {
+    groups: Vec<GroupBody<'a>>,
+    source: Source,
+    position: WritePosition,
+    complete: bool,
+}
+
+#[derive(Serialize)]
+struct GroupBody<'a> {
+    key: JsonText,
+    count: u64,
+    sums: BTreeMap<&'a str, JsonText>,
+    non_numeric_count: u64,
 }
 
 /// Either `collection` with an id `prefix`, or `index` with a condition.
@@ -172,6 +205,28 @@ pub async fn query_index(
         device.query_index(&name, create_condition(prefix, operands)?, options).await?,
         RecordBody::from,
     ))
+}
+
+pub async fn compute_totals(
+    Reader(device): Reader,
+    Path(name): Path<String>,
+    Query(parameters): Query<TotalsParameters>,
+) -> ApiResult {
+    let TotalsParameters { equal, prefix, min, max, r#type, group_by, sum, consistency, subscription } = parameters;
+    let operands = [equal, min, max].map(|operand| operand.map(|operand| r#type.convert_to_json(operand)));
+    let sum_fields = Vec::from_iter(sum.iter().flat_map(|fields| fields.split(',')));
+    let aggregation = Aggregation { group_by, sum_fields: sum_fields.iter().copied().map(String::from).collect() };
+    let Answer { value: groups, source, position, is_complete, .. } = device
+        .compute_totals(&name, create_condition(prefix, operands)?, aggregation, consistency, subscription)
+        .await?;
+    let convert_group = |GroupTotals { key, record_count, sums, non_numeric_count }| GroupBody {
+        key: JsonText(key.into()),
+        count: record_count,
+        sums: sum_fields.iter().copied().zip(sums.into_iter().map(|sum| JsonText(sum.into()))).collect(),
+        non_numeric_count,
+    };
+    let groups = groups.into_iter().map(convert_group).collect();
+    Ok(Json(TotalsBody { groups, source, position, complete: is_complete }).into_response())
 }
 
 pub async fn list_subscriptions(State(device): State<Device>, _: Query<NoParameters>) -> ApiResult {

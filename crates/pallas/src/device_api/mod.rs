@@ -52,6 +52,7 @@ pub fn create_router(device: Device, data_directory: &Path, access: AccessArgume
         .route("/v1/indexes", get(indexes::list_indexes))
         .route("/v1/indexes/{name}", put(indexes::define_index).delete(indexes::drop_index))
         .route("/v1/indexes/{name}/records", get(indexes::query_index))
+        .route("/v1/indexes/{name}/totals", get(indexes::compute_totals))
         .route("/v1/subscriptions", get(indexes::list_subscriptions))
         .route(
             "/v1/subscriptions/{name}",

@@ -140,6 +140,7 @@ fn every_operation_behaves_as_described() {
         ("listIndexes", json!({}), 200),
         ("queryIndex", json!({"min": 1, "max": 5, "type": "number"}), 200),
         ("queryIndex", json!({"equal": "a", "prefix": "a"}), 400),
+        ("computeTotals", json!({"min": 1, "type": "json", "group_by": "text", "sum": "n,text"}), 200),
         ("subscribe", json!({"body": {"index": "a", "min": 1}}), 200),
         ("getSubscription", json!({}), 200),
         ("listSubscriptions", json!({}), 200),

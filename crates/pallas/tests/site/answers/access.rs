@@ -1,7 +1,7 @@
 use super::*;
 use crate::harness::Site;
 
-fn issue_storekeeper_credential(site: &Site, output_name: &str) {
+pub fn issue_storekeeper_credential(site: &Site, output_name: &str) {
     site.run_command(
         "credential issue --fleet-dir fleet --site north --role device --name storekeeper --read stock --write stock \
          --output new.credential",
