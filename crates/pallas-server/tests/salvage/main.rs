@@ -21,7 +21,7 @@ use self::comparison::{Comparison, describe_log};
 use self::recovered_site::{RecoveredSite, Variant};
 
 /// Each of these has found a bug. They reach their cases only while the generator is unchanged.
-const EARLIER_FAILED_SEEDS: [u64; 50] = [
+const EARLIER_FAILED_SEEDS: [u64; 52] = [
     41,
     71,
     170,
@@ -72,6 +72,8 @@ const EARLIER_FAILED_SEEDS: [u64; 50] = [
     6100303300,
     6100307321,
     6100316696,
+    930_203_736,
+    930_204_393,
 ];
 
 fn select_seeds() -> Range<u64> {

@@ -170,17 +170,15 @@ impl Replay {
         entry: &LogEntry,
         earlier_changes: &[BranchEntry],
     ) -> QueryResult<Option<AdmittedWrite>> {
-        let (mut change, mut effect_count) = (convert_entry(entry), 0);
+        let mut change = convert_entry(entry);
         if entry.outcome == Outcome::Overwrote {
             let previous = replay_value(earlier_changes.iter().map(|change| &change.entry));
             change = create_state_change(&entry.key, previous, WritePosition(0));
-            // A later adoption may know more of `earlier_changes`, and must then list the other value.
-            effect_count = earlier_changes.iter().filter(|change| change.entry.outcome.is_effective()).count();
         }
-        // A purge erases every generated value of its record, also a listing whose original it keeps.
-        let mut write_id = self.generate_id(&(id, entry.outcome, effect_count));
+        // An earlier adoption may have known less of `earlier_changes`, or a purge may have erased its listing.
+        let mut write_id = self.generate_id(&(id, entry.outcome));
         while let Some(listing) = read_logged_entries(run_query, write_id)?.pop() {
-            if !listing.value.is_empty() || change.value.is_empty() {
+            if listing.value == change.value {
                 return Ok(None);
             }
             write_id = self.generate_id(&write_id);
