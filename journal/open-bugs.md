@@ -17,7 +17,7 @@ these by reading or saw them once, and none has a test.
 - Once, offline and with a cap of 3 MB, a pending `put` of a deleted record made a partial list show the device's own upload, which another device had replaced before that deletion.
 - A snapshot of a running process is not detected as a copy.
 - A blind `put` over the later record of a retained one is erased, also if its author saw that record in the history.
-- Two orders [share a branch](bug-two-orders-share-a-branch.md) in 1 of 16 million cases.
+- Two orders [share a branch](bugs/two-orders-share-a-branch.md) in 1 of 16 million cases.
 - A device from a rehearsal fences the real site. The clinic's open forms keep their versions through a forced recovery.
 - A fork's later enrolment may take an invitation from its earlier owner.
 - After an update by a standby of a later epoch, `--verify` misses the loss of the earlier value with the unsealed writes.

@@ -104,7 +104,7 @@ site is at the limit of unicast, and a second cell also solves that.
 ## An edit of a record that another device has just created
 
 The receipt of a `patch` proved the cached "missing" wrong, and left the record unreadable until the subscription had caught up. Showing
-"not found" is [wrong](bug-not-found-after-own-saved-patch.md), and the device has no value. It now holds such a receipt for one
+"not found" is [wrong](bugs/not-found-after-own-saved-patch.md), and the device has no value. It now holds such a receipt for one
 fetch, which equals a delay of the link, and repeats an answer that a known receipt refutes in the same way. The error remains
 if the fetch is refused or does not fit, or for over 64 such records in one reply.
 

@@ -17,7 +17,7 @@ destroyed 20 of 20 pending writes: an upload logged them as `lost`, and a start 
 Only the chosen option was built. Opening is now a scan that changes no file, a verdict, and then the repair; `open_without_repair`
 is the scan alone. The verdict reads each failed sector once more, because an outage that ends during the scan would otherwise
 look like bad sectors in one log. A file with a bad sector is compacted and deleted, or each start would wait 8 s again.
-The price: bad sectors that hide both copies of a row keep the store closed. [Different rows](bug-bad-sectors-in-both-logs.md) no longer do.
+The price: bad sectors that hide both copies of a row keep the store closed. [Different rows](bugs/bad-sectors-in-both-logs.md) no longer do.
 
 ## The audit
 

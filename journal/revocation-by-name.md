@@ -5,7 +5,7 @@ the name. The command refuses, so the case stops in its setup. Without the unuse
 
 | Option | Why not |
 |---|---|
-| Prefer the device that has joined, as 0.3.0 did | If the unused key is the lost one, it stays valid and a working phone is revoked for good. That is [a fixed bug](bug-revoke-name-skips-invitation.md) |
+| Prefer the device that has joined, as 0.3.0 did | If the unused key is the lost one, it stays valid and a working phone is revoked for good. That is [a fixed bug](bugs/revoke-name-skips-invitation.md) |
 | Prefer it only while it is absent | Most phones are absent at night |
 | Prefer it if the unused key was issued first | The fleet directory has no order. A lost sheet is also often revoked only after its replacement has joined |
 

@@ -19,7 +19,7 @@ batches and outboxes return in any order, and an outcome in the log never change
 | | **Run the evaluator on the branch's log, rebuilt from the origins** | Chosen. It runs again when earlier writes return |
 | A write that arrives too late or too early | Wait for the missing source | It may never return, and outboxes cannot wait |
 | | **Compare each record with the result of the branch's order, and log the difference** | Chosen. It needs no record of progress: a second comparison finds nothing |
-| A batch with a rival on one record | Correct its other records | Tried first. It [applied half of a transfer](bug-salvage-applies-half-of-transfer.md) |
+| A batch with a rival on one record | Correct its other records | Tried first. It [applied half of a transfer](bugs/salvage-applies-half-of-transfer.md) |
 | | **Leave the whole batch as a conflict** | Chosen, although its other records then differ from the branch |
 
 ## What the random comparison found
