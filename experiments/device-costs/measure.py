@@ -106,7 +106,8 @@ def main() -> None:
             for number in range(RECORD_COUNT):
                 name = f"name{number * 7919 % RECORD_COUNT} family{number % 977}"
                 print(
-                    json.dumps({"id": f"p-{number:06}", "name": name, "note": generate_text(300, number % 50)}), file=file
+                    json.dumps({"id": f"p-{number:06}", "name": name, "note": generate_text(300, number % 50)}),
+                    file=file,
                 )
         site.run_command("import", "--data-dir", server.data_directory, site.root / "patients.ndjson")
         index = {"collection": "patients", "field": "name", "text": "words"}

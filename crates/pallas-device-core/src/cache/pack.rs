@@ -87,8 +87,7 @@ pub(super) struct Pack {
     pub live_records: RecordSet,
     #[serde(skip)]
     indexes: BTreeMap<IndexDefinition, IndexRows>,
-    /// By field, the cells of all records that totals have needed. They are not stored.
-    #[serde(skip)]
+    /// By field, the cells of all records that totals have needed.
     columns: BTreeMap<String, ByteStrings>,
 }
 
@@ -133,11 +132,17 @@ impl Pack {
 
     /// Returns all entries, also those that are not live.
     pub fn decode_body(&self, body: &[u8]) -> Result<Vec<CacheEntry>, DecodeError> {
-        let mut entries: Vec<CacheEntry> = decode_row(body)?;
+        let mut entries = self.decode_keyless_body(body)?;
+        entries.iter_mut().enumerate().for_each(|(index, entry)| entry.key = self.create_key(index));
+        Ok(entries)
+    }
+
+    /// As [`Self::decode_body`], but leaves the keys empty.
+    pub fn decode_keyless_body(&self, body: &[u8]) -> Result<Vec<CacheEntry>, DecodeError> {
+        let entries: Vec<CacheEntry> = decode_row(body)?;
         if entries.len() != self.ids.ends.len() {
             return Err(FORMAT.report_corruption("its body and its header differ in their record count"));
         }
-        entries.iter_mut().enumerate().for_each(|(index, entry)| entry.key = self.create_key(index));
         Ok(entries)
     }
 
@@ -192,6 +197,13 @@ impl Pack {
         let terms = ByteStrings::new(rows.iter().map(|(term, _)| &term.0[..]));
         let record_indexes = rows.iter().map(|&(_, index)| index).collect();
         self.indexes.insert(definition.clone(), IndexRows { terms, record_indexes });
+    }
+
+    /// Yields the terms of the rows that the record at `record_index` has in `definition`.
+    pub fn iter_record_terms(&self, definition: &IndexDefinition, record_index: usize) -> impl Iterator<Item = &[u8]> {
+        let IndexRows { terms, record_indexes } = &self.indexes[definition];
+        let offsets = record_indexes.iter().positions(move |&index| usize::from(index) == record_index);
+        offsets.map(|offset| terms.get_string(offset))
     }
 
     pub fn find_column(&self, field: &str) -> Option<ByteStrings> {
@@ -278,7 +290,7 @@ mod tests {
 
     /// The header and the body of version 1, without their compression.
     const GOLDEN_ROWS: [&[u8]; 2] = [
-        b"\x01c\x02ab\x02\x01\x02\x02\x01\x01\x03\x02\0\x07\x09\x02\x01\x01c\x01n\x02\x04\x03x\x03y\x02\x02\x04\x02\x01\0",
+        b"\x01c\x02ab\x02\x01\x02\x02\x01\x01\x03\x02\0\x07\x09\0\x02\x01\x01c\x01n\x02\x04\x03x\x03y\x02\x02\x04\x02\x01\0",
         b"\x02\0\0\x02\x09{\"n\":\"y\"}\x01\x05\x07\x02\0\0\0\0\0\0\0\0\0\0\x01\0\0\
           \0\0\x02\x09{\"n\":\"x\"}\x01\x05\x07\x02\0\0\0\0\0\0\0\0\0\0\x03\0\0",
     ];

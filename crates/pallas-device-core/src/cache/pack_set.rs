@@ -22,6 +22,8 @@ const HEADER_PREFIX: [u8; 4] = [0xff, 0xff, 0xff, 1];
 
 const MAX_DECODED_PACKS: usize = 4;
 
+const MIN_FREE_BYTES_FOR_COLUMNS: u64 = 4 << 20;
+
 /// A pass over all packs collects this many rows of a range.
 const ROWS_PER_BATCH: usize = 256;
 
@@ -40,6 +42,8 @@ pub(super) struct PackSet {
     /// The entries of the packs that were read last, newest first.
     decoded: VecDeque<(PackId, Vec<CacheEntry>)>,
     batch: Option<RowBatch>,
+    /// The packs whose stored headers lack some of their columns.
+    unstored_headers: BTreeSet<PackId>,
     /// Counts the changes of the packs and of their live records.
     pub change_count: u64,
 }
@@ -141,9 +145,25 @@ impl PackSet {
             return Ok(Some(columns));
         }
         let row_key = create_row_key(BODY_PREFIX, id);
-        let entries = load_row_with(storage, Table::Subscribed, &row_key, |body| pack.decode_body(body))?;
+        let entries = load_row_with(storage, Table::Subscribed, &row_key, |body| pack.decode_keyless_body(body))?;
+        self.unstored_headers.insert(id);
         budget.record_row(entries.iter().flatten().map(CacheEntry::get_value_size).sum::<usize>() * fields.len());
         Ok(entries.map(|entries| fields.iter().map(|field| pack.add_column(field, &entries)).collect()))
+    }
+
+    /// Stores the new columns that fit, and returns whether `budget` sufficed.
+    pub fn store_columns(&mut self, storage: &mut dyn Storage, budget: &mut WorkBudget) -> Result<bool, StorageError> {
+        while !budget.is_spent()
+            && let Some(id) = self.unstored_headers.pop_first()
+        {
+            let header = self.packs[&id].encode_header();
+            budget.record_stored_row(header.len());
+            // The updates of the subscriptions need the last space more.
+            if storage.available_bytes(Table::Subscribed) >= MIN_FREE_BYTES_FOR_COLUMNS {
+                try_put_row(storage, &create_row_key(HEADER_PREFIX, id), &header)?;
+            }
+        }
+        Ok(self.unstored_headers.is_empty())
     }
 
     /// Stores the body of pack `id`. Unless that fails, the caller removes the other copies of its records, and then calls
@@ -251,6 +271,7 @@ impl PackSet {
 
     fn forget_pack(&mut self, id: PackId) {
         self.change_count += 1;
+        self.unstored_headers.remove(&id);
         let Some(pack) = self.packs.remove(&id) else { return };
         for location in self.list_locations(id, &pack, pack.live_records) {
             self.locations.remove(&location);

@@ -28,6 +28,11 @@ impl Cache {
         self.row_change_count + self.packs.change_count
     }
 
+    /// Stores the cells that totals have extracted, which spares the next start that work. Returns whether `budget` sufficed.
+    pub fn store_columns(&mut self, storage: &mut dyn Storage, budget: &mut WorkBudget) -> Result<bool, StorageError> {
+        self.packs.store_columns(storage, budget)
+    }
+
     /// Starts a pass for `selector` within the subscription in `slot`. The outbox changes the records of `written_keys`.
     pub fn start_totals_scan(
         &mut self,

@@ -149,6 +149,24 @@ impl Cache {
         Ok(mask.unwrap_or(0) & self.get_active_mask())
     }
 
+    /// Sorts `keys` so that the records of one pack are adjacent, and reading them decodes it once.
+    pub fn sort_by_pack(&self, keys: &mut [RecordKey]) {
+        keys.sort_by_cached_key(|key| self.packs.find_record(key));
+    }
+
+    /// Returns true only if the subscription in `slot` holds the record under `key`, and the first field of the index of
+    /// `selector` excludes that copy. It decodes no pack. That index must be complete.
+    pub fn is_excluded_by_first_field(&self, key: &RecordKey, selector: &Selector, slot: Slot) -> bool {
+        let (Selector::Index { definition, matcher }, Some((id, index))) = (selector, self.packs.find_record(key))
+        else {
+            return false;
+        };
+        self.packs.get_pack(id).is_some_and(|pack| {
+            pack.find_held_records(slot.mask()) >> index & 1 != 0
+                && pack.iter_record_terms(definition, index).all(|term| matcher.excludes_first_field(term))
+        })
+    }
+
     /// Returns the entries of those of `records` that are live in pack `id`. A corrupt pack restarts all subscriptions.
     pub(super) fn load_live_entries(
         &mut self,

@@ -124,6 +124,13 @@ impl Client {
         let (selector, budget) = (&basis.range.selector, &mut WorkBudget::create_unlimited());
         self.prepare_index(storage, selector.index(), budget)?;
         let mut keys = self.outbox.keys.list_unresolved_keys(selector);
+        let slot = self.cache.find_covering_slot(basis.scope.unwrap_or(selector));
+        if let Some(slot) = slot.filter(|_| basis.source == Source::Local) {
+            keys.retain(|key| {
+                !(self.outbox.keys.keeps_first_field(selector, &key.id)
+                    && self.cache.is_excluded_by_first_field(key, selector, slot))
+            });
+        }
         // An edit may move a record into the scope without naming its term in the page's index.
         if selector.index().is_some()
             && let Some(scope) = basis.scope
@@ -132,6 +139,7 @@ impl Client {
             self.outbox.index_terms(storage, definition, budget)?;
             keys.extend(self.outbox.keys.list_edited_keys(scope));
         }
+        self.cache.sort_by_pack(&mut keys);
         let mut records = OverlaidRecords::new(basis.snapshot.unwrap_or_default().position);
         for key in keys.into_iter().chain(basis.fetched.keys().cloned()) {
             self.load_page_entry(storage, basis, &mut records, key)?;

@@ -67,7 +67,8 @@ impl Client {
 
     /// Works for one slice, and returns whether more is due.
     pub(super) fn continue_local_totals(&mut self, storage: &mut dyn Storage) -> Result<bool, StorageError> {
-        let mut budget = WorkBudget::create_slice(storage);
+        // An answer does not wait for the columns to be stored.
+        let (mut budget, has_worked) = (WorkBudget::create_slice(storage), !self.local_totals.is_empty());
         while let Some(mut job) = self.local_totals.pop_front_if(|_| !budget.is_spent()) {
             let result = ClientError::split_storage_error(self.continue_totals(storage, &mut job, &mut budget))?;
             match result.transpose() {
@@ -78,7 +79,7 @@ impl Client {
                 }
             }
         }
-        Ok(!self.local_totals.is_empty())
+        Ok(!self.local_totals.is_empty() || has_worked || !self.cache.store_columns(storage, &mut budget)?)
     }
 
     /// Returns the range of `job`, and the slot of a complete subscription that has all its records.

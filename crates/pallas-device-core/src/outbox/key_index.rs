@@ -120,6 +120,12 @@ impl KeyIndex {
         ids.map(|id| selector.create_key(id)).collect()
     }
 
+    /// Returns true only if the index of `selector` has several fields, and no write changes the first in record `id`.
+    pub fn keeps_first_field(&self, selector: &Selector, id: &str) -> bool {
+        let definition = selector.index().filter(|definition| definition.has_several_fields());
+        definition.is_some_and(|definition| !self.terms[definition].may_change_first_field(id))
+    }
+
     /// Returns the records that a `patch` or an increment may move into `selector`, if that has an index.
     pub fn list_edited_keys(&self, selector: &Selector) -> Vec<RecordKey> {
         let Some(definition) = selector.index() else { return Vec::new() };

@@ -24,6 +24,8 @@ pub(super) struct TermIndex {
     patch_rows: RowCounts,
     /// The edits whose rows depend on their record's state. These have empty terms.
     unresolved_rows: RowCounts,
+    /// For an index on several fields, the changes that may set the first. These have empty terms too.
+    first_field_rows: RowCounts,
 }
 
 impl TermIndex {
@@ -56,11 +58,18 @@ impl TermIndex {
         self.unresolved_rows.keys().map(|row| row.id.as_str())
     }
 
+    pub fn may_change_first_field(&self, id: &str) -> bool {
+        self.first_field_rows.contains_key(&create_id_row(id.into()))
+    }
+
     fn visit_rows(&mut self, definition: &IndexDefinition, change: &Change, visit_row: fn(Entry<IndexCursor, u32>)) {
         if change.key.collection != definition.collection {
             return;
         }
         let id = &change.key.id;
+        if definition.has_several_fields() && definition.may_change_first_field(change.operation, &change.value) {
+            visit_row(self.first_field_rows.entry(create_id_row(id.clone())));
+        }
         let Some(terms) = definition.find_change_terms(change.operation, &change.value) else {
             return visit_row(self.unresolved_rows.entry(create_id_row(id.clone())));
         };

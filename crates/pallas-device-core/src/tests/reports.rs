@@ -20,6 +20,7 @@ use rand_chacha::ChaCha8Rng;
 use serde_json::{Value, json};
 
 use super::fixture::{COLLECTION, Fixture, create_change};
+use crate::storage::{Storage, Table};
 use crate::{ClientError, Consistency, Read, ReadOutput, ReadValue, Source};
 
 const FIELDS: [&str; 3] = ["ward", "status", "stay.date"];
@@ -363,4 +364,17 @@ fn only_a_subscription_answers_totals_offline_or_with_a_server_of_release_0_4() 
             fixture.disconnect();
         }
     }
+}
+
+#[test]
+fn totals_after_a_restart_decode_no_pack_again() {
+    let mut fixture = create_stock(Release::CURRENT, true);
+    fixture.disconnect();
+    let expected = fixture.read_output(create_sum_query()).unwrap();
+    fixture.restart();
+    let is_pack_body = |key: &[u8]| key.len() == 8 && key.starts_with(&[0xff, 0xff, 0xff, 0]);
+    let keys = fixture.storage.list_keys(Table::Subscribed, &[], usize::MAX).unwrap();
+    assert!(keys.iter().any(|key| is_pack_body(key)));
+    keys.iter().filter(|key| is_pack_body(key)).for_each(|key| fixture.storage.delete(Table::Subscribed, key).unwrap());
+    assert_eq!(fixture.read_output(create_sum_query()).unwrap().value, expected.value);
 }

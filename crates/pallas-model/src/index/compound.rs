@@ -98,6 +98,11 @@ fn append_bound(mut row: IndexTerm, bound: &IndexTerm) -> IndexTerm {
     row
 }
 
+/// Returns the rows that start with `prefix`, and whose next field is in `range`.
+pub(super) fn append_range(prefix: IndexTerm, range: &TermRange) -> TermRange {
+    append_bound(prefix.clone(), &range.start)..append_bound(prefix, &range.end)
+}
+
 fn append_field(row: IndexTerm, term: &IndexTerm) -> IndexTerm {
     append_bound(row, term).into_successor()
 }
@@ -119,7 +124,7 @@ pub(super) fn resolve_condition(
     })?;
     let leading_terms: Vec<IndexTerm> = leading_terms.unwrap_or_default();
     let prefix = leading_terms.iter().fold(IndexTerm::default(), append_field);
-    let range = append_bound(prefix.clone(), &last_range.start)..append_bound(prefix, &last_range.end);
+    let range = append_range(prefix, &last_range);
     let leading_ranges = leading_terms.into_iter().map(|term| term.clone()..term.into_successor());
     Ok(TermMatcher::from_fields(range, leading_ranges.chain([last_range]).collect()))
 }

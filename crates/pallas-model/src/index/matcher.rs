@@ -5,7 +5,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use super::TermRange;
-use super::compound::{OVERFLOW_TERM, create_overflow_term};
+use super::compound::{OVERFLOW_TERM, append_range, create_overflow_term};
 use super::term::{MAX_ROW_TERM_BYTES, TermEncoding};
 use super::words::{list_compounds, split_tokens, split_words};
 use pallas_wire::index::IndexTerm;
@@ -23,6 +23,9 @@ pub struct TermMatcher {
     /// For an index on several fields, the terms that each of the first fields must have. Not stored either.
     #[serde(skip)]
     pub(super) field_ranges: Vec<TermRange>,
+    /// The rows of such an index whose first field is in the first of those.
+    #[serde(skip)]
+    first_field_rows: Option<TermRange>,
 }
 
 /// Another spelling of some adjacent tokens, as one word. A record that has it needs none of those tokens.
@@ -43,14 +46,21 @@ struct SearchToken {
 
 impl From<TermRange> for TermMatcher {
     fn from(range: TermRange) -> Self {
-        Self { ranges: vec![range], tokens: Vec::new(), variants: Vec::new(), field_ranges: Vec::new() }
+        Self {
+            ranges: vec![range],
+            tokens: Vec::new(),
+            variants: Vec::new(),
+            field_ranges: Vec::new(),
+            first_field_rows: None,
+        }
     }
 }
 
 impl TermMatcher {
     /// `range` has the rows whose first fields are in `field_ranges`.
     pub(super) fn from_fields(range: TermRange, field_ranges: Vec<TermRange>) -> Self {
-        Self { field_ranges, ..range.into() }
+        let first_field_rows = Some(append_range(IndexTerm::default(), &field_ranges[0]));
+        Self { field_ranges, first_field_rows, ..range.into() }
     }
 
     /// For an index on several fields, returns the same condition for an index on only the first. `None` if it matches
@@ -80,7 +90,7 @@ impl TermMatcher {
         let variants =
             variants.into_iter().map(|(token_indexes, word)| Variant { token_indexes, word: create_range(&word) });
         let tokens = token_parts.iter().map(create_token).collect();
-        let matcher = Self { ranges: Vec::new(), tokens, variants: variants.collect(), field_ranges: Vec::new() };
+        let matcher = Self { tokens, variants: variants.collect(), ..TermRange::default().into() };
 
         let (token_index, scanned_words) = matcher.choose_scanned_words()?;
         let mut ranges = Vec::from_iter(scanned_words.into_iter().chain(matcher.list_variants(token_index)).cloned());
@@ -116,6 +126,12 @@ impl TermMatcher {
     /// Returns whether a current row with `term`, which is in [`Self::get_ranges`], proves that its record matches.
     pub fn is_conclusive_row(&self, term: &[u8]) -> bool {
         self.tokens.is_empty() && term.len() < MAX_ROW_TERM_BYTES && term != OVERFLOW_TERM
+    }
+
+    /// Returns true only if the index has several fields, and the first one of the row with `term` does not match.
+    pub fn excludes_first_field(&self, term: &[u8]) -> bool {
+        let is_outside = |rows: &TermRange| !(&rows.start.0[..]..&rows.end.0[..]).contains(&term);
+        self.is_conclusive_row(term) && self.first_field_rows.as_ref().is_some_and(is_outside)
     }
 
     /// Returns the term under which a record with the ascending `terms` is listed, or `None` if it does not match.

@@ -34,6 +34,9 @@ pub trait IndexEvaluation {
     /// The result is empty if the record keeps or loses its terms.
     fn find_change_terms(&self, operation: Operation, value: &[u8]) -> Option<Vec<IndexTerm>>;
 
+    /// Returns false if `operation` with `value` leaves the first field as it is, or deletes its record.
+    fn may_change_first_field(&self, operation: Operation, value: &[u8]) -> bool;
+
     /// Returns the one term under which a query lists `record`, or `None` if it does not match.
     fn find_matching_term(&self, record: &[u8], matcher: &TermMatcher) -> Option<IndexTerm>;
 
@@ -64,6 +67,10 @@ impl IndexEvaluation for IndexDefinition {
             }
             _ => Some(self.extract_terms(value)).filter(|terms| operation != Operation::Increment || terms.is_empty()),
         }
+    }
+
+    fn may_change_first_field(&self, operation: Operation, value: &[u8]) -> bool {
+        operation == Operation::Put || self.iter_fields().take(1).any(|field| extraction::has_member(value, field))
     }
 
     fn find_matching_term(&self, record: &[u8], matcher: &TermMatcher) -> Option<IndexTerm> {
