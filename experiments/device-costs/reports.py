@@ -12,8 +12,9 @@ from collections import Counter
 from decimal import Decimal
 from typing import Any
 
-from local_site import Node, wait_until
 from measure import BATCH_SIZE, check_code, measure_call
+
+from local_site import Node, wait_until
 from support import FAST_SEAL, Site, generate_text
 
 RECORD_COUNT = int(os.environ.get("RECORD_COUNT", "200000"))
