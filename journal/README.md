@@ -120,6 +120,7 @@ Each file has one decision: its problem, the options with their numbers, and wha
 | [Import and export](import.md) | Current |
 | [The import refuses where it guessed](import-guesses.md) | Current |
 | [Exporting a history](history-export.md) | Current |
+| [Undoing one mistake](undo.md) | Current |
 
 ## Tests
 

@@ -6,14 +6,17 @@ mod output;
 
 mod commands;
 mod configuration;
+mod correction;
 mod device_api;
 mod enrolment;
 mod export;
 mod import;
+mod local_time;
 mod logging;
 mod reports;
 mod shutdown;
 mod spreadsheet;
+mod undo;
 
 use std::process::ExitCode;
 

@@ -159,6 +159,6 @@ impl Eraser {
     }
 }
 
-fn get_time_ms() -> i64 {
+pub(super) fn get_time_ms() -> i64 {
     SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_millis() as i64)
 }

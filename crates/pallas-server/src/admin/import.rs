@@ -55,8 +55,13 @@ impl Importer {
     }
 
     /// Adds `writes` to the client's `current_load`, except the erased ones, whose indexes it returns. A failure
-    /// ends that load.
-    pub fn stage_writes(&self, current_load: &mut Option<BulkLoad>, writes: Vec<AdmittedWrite>) -> Result<Vec<usize>> {
+    /// ends that load. If `is_informed`, their author has read the erasures during that load.
+    pub fn stage_writes(
+        &self,
+        current_load: &mut Option<BulkLoad>,
+        writes: Vec<AdmittedWrite>,
+        is_informed: bool,
+    ) -> Result<Vec<usize>> {
         let mut load = self.open_load(current_load.take())?;
         for change in writes.iter().flat_map(|admitted| &admitted.write.changes) {
             let collection = &change.key.collection;
@@ -72,7 +77,7 @@ impl Importer {
                 // An exported deletion that precedes the erasure has deleted a saved attachment, whose key has a marker.
                 let is_later_deletion =
                     change.operation == Operation::Delete && load.erasures.index.find_erasure(&change.key).is_none();
-                is_known &= is_later_deletion || is_value_logged(&self.store, change)?;
+                is_known &= is_informed || is_later_deletion || is_value_logged(&self.store, change)?;
             }
             if load.erasures.filter_write(&mut admitted, |_, _| is_known) {
                 skipped_indexes.push(index);

@@ -49,6 +49,11 @@ pub(super) enum AdminRequest {
     CreateOffsiteUpdate { damaged_stripes: BTreeSet<Hash> },
     SetRestorePolicy(pallas_wire::status::archive::RestorePolicy),
     ApplyRekeyOrder(pallas_codec::rekey::RekeyOrder),
+    SelectWrites(super::corrections::WriteSelection),
+    ReadHistories(Vec<RecordKey>),
+    ListDescriptorKeys(RecordKey),
+    StageInformedWrites(Vec<AdmittedWrite>),
+    ResolveConflicts { epoch: u64, positions: Vec<WritePosition> },
 }
 
 /// Writes the length of the encoded `message` as 4 little-endian bytes, then the encoding.

@@ -3,6 +3,7 @@
 mod branches;
 mod client;
 mod connection;
+pub mod corrections;
 mod erasure;
 mod error;
 mod forced_recovery;

@@ -138,7 +138,8 @@ pub(super) fn is_value_logged(store: &RecordStore, change: &Change) -> StoreResu
     Ok(is_logged)
 }
 
-fn is_equal_value(left: &[u8], right: &[u8]) -> bool {
+/// Compares two JSON texts. It ignores white space, escapes and the order of members.
+pub fn is_equal_value(left: &[u8], right: &[u8]) -> bool {
     let values = serde_json::from_slice(left).ok().zip(serde_json::from_slice(right).ok());
     values.is_some_and(|(left, right)| is_equal_json(left, right))
 }

@@ -12,6 +12,7 @@ use serde::Serialize;
 
 use super::branches::Branches;
 use super::connection::ClientConnection;
+use super::corrections::{resolve_conflicts, select_writes};
 use super::erasure::Eraser;
 use super::error::Result;
 use super::forced_recovery::{apply_order, create_request};
@@ -120,7 +121,26 @@ impl AdminService {
                 }
                 AdminRequest::StageWrites(writes) => {
                     let result = self.branches.check_import(&writes).inspect_err(|_| bulk_load = None);
-                    send_response(stream, result.and_then(|()| self.importer.stage_writes(&mut bulk_load, writes)))
+                    send_response(
+                        stream,
+                        result.and_then(|()| self.importer.stage_writes(&mut bulk_load, writes, false)),
+                    )
+                }
+                AdminRequest::StageInformedWrites(writes) => {
+                    send_response(stream, self.importer.stage_writes(&mut bulk_load, writes, true))
+                }
+                AdminRequest::SelectWrites(selection) => {
+                    send_response(stream, self.reader.read_store(|store| select_writes(store, &selection)))
+                }
+                AdminRequest::ReadHistories(keys) => {
+                    send_response(stream, self.reader.read_store(|store| store.read_histories(&keys)))
+                }
+                AdminRequest::ListDescriptorKeys(key) => {
+                    send_response(stream, self.reader.read_store(|store| store.list_descriptor_keys(&key)))
+                }
+                AdminRequest::ResolveConflicts { epoch, positions } => {
+                    let Branches { server, store } = &self.branches;
+                    send_response(stream, resolve_conflicts(server, store, epoch, positions))
                 }
                 AdminRequest::CommitStagedWrites(layout) => {
                     let result = self.importer.commit_staged_writes(bulk_load.take(), layout);

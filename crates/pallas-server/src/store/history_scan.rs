@@ -1,17 +1,22 @@
-//! Reads a long range of the log in commit order.
+//! Reads large parts of the log: a long range in commit order, all entries in any order, or the histories of many records.
 //!
-//! A segment is in key order, so following its commit order decodes a page for each entry. This scan decodes each block
+//! A segment is in key order, so following its commit order decodes a page for each entry. A [`HistoryScan`] decodes each block
 //! once instead, and sorts the entries in runs that spill to temporary files.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use itertools::Itertools;
 use pallas_codec::block::get_raw_size;
-use pallas_codec::entry::{LogEntry, WritePosition};
+use pallas_codec::entry::{LogEntry, RecordKey, WritePosition};
+use pallas_model::execution::QuerySource;
+use pallas_model::record::LogReader;
+use pallas_wire::attachment::create_descriptor_prefix;
 use pallas_wire::collection::CHUNK_COLLECTION;
 use pallas_wire::query::{ChangeFilter, Query, QueryResult};
 
 use super::RecordStore;
+use super::block::Feed;
 use super::error::Result;
 use super::file_name::FileName;
 use super::page_file::PageFile;
@@ -19,6 +24,7 @@ use super::page_writer::PageFileWriter;
 use super::rows::{Rows, merge_rows};
 use super::segment::Segment;
 use super::shared::SharedState;
+use super::workers::{Priority, map_in_parallel};
 
 const RUN_BYTES: usize = if cfg!(test) { 8 << 10 } else { 64 << 20 };
 /// A merge holds one such page of each run in memory.
@@ -26,6 +32,9 @@ const RUN_PAGE_BYTES: usize = RUN_BYTES / 1024;
 const RESULT_PAGE_BYTES: usize = 256 << 10;
 /// Reading one entry alone costs about as much as scanning this many.
 const SCANNED_ENTRIES_PER_READ: u64 = 1000;
+
+/// No further history is read once those of one call have this size.
+const HISTORIES_BYTES: usize = 32 << 20;
 
 /// The state of one scan.
 pub struct HistoryScan {
@@ -99,6 +108,50 @@ impl HistoryScan {
             runs.push(if entries.peek().is_some() { spill_run(shared, run)? } else { run });
         }
         Ok(merge_rows(runs, |left, right| left.position < right.position))
+    }
+}
+
+impl RecordStore {
+    /// Passes each entry that `filter` matches to `add_entry`, in any order, and returns the values that it has built in
+    /// parallel. An entry may lack its value, or have an erased one.
+    pub fn fold_entries<T: Default + Send>(
+        &self,
+        filter: &ChangeFilter,
+        add_entry: impl Fn(&mut T, LogEntry) + Sync,
+    ) -> Result<Vec<T>> {
+        let fold_rows = |rows: Rows<'_, LogEntry>| {
+            let (mut output, mut rows) = (T::default(), rows.filter_ok(|entry| filter.matches_key(&entry.key)));
+            rows.try_for_each(|entry| entry.map(|entry| add_entry(&mut output, entry))).map(|()| output)
+        };
+        self.shared.run_with_repair(|| {
+            let view = self.shared.get_view();
+            let blocks = view.segments.iter().flat_map(|segment| segment.select_blocks(filter)).map(Ok);
+            let mut outputs = map_in_parallel(blocks, Priority::Background, |block| fold_rows(block.scan_all()))?;
+            outputs.push(fold_rows(view.scan_changes(Feed::All, filter, view.tail.sealed_position))?);
+            Ok(outputs)
+        })
+    }
+
+    /// Returns the effective entries of the first of `keys`, at least one. An erased entry is a deletion.
+    pub fn read_histories(&self, keys: &[RecordKey]) -> Result<Vec<Vec<LogEntry>>> {
+        self.shared.run_with_repair(|| {
+            let (view, byte_count) = (self.shared.get_view(), AtomicUsize::new(0));
+            let jobs = keys.iter().enumerate().take_while(|_| byte_count.load(Ordering::Relaxed) < HISTORIES_BYTES);
+            let mut histories = map_in_parallel(jobs.map(Ok), Priority::Normal, |(index, key)| {
+                let entries = view.scan_history(key, WritePosition(0)).filter_ok(|entry| entry.outcome.is_effective());
+                let history: Vec<_> = entries.map_ok(|entry| view.erasures.mask_entry(entry)).try_collect()?;
+                byte_count.fetch_add(history.iter().map(get_raw_size).sum(), Ordering::Relaxed);
+                Ok((index, history))
+            })?;
+            histories.sort_unstable_by_key(|(index, _)| *index);
+            Ok(histories.into_iter().map(|(_, history)| history).collect())
+        })
+    }
+
+    /// Returns the keys of the descriptors of the record `key`, deleted ones included.
+    pub fn list_descriptor_keys(&self, key: &RecordKey) -> Result<Vec<RecordKey>> {
+        let prefix = create_descriptor_prefix(&key.collection, &key.id);
+        self.shared.run_with_repair(|| self.shared.get_view().list_descriptor_keys(&prefix).map(Vec::from_iter))
     }
 }
 

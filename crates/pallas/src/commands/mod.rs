@@ -3,6 +3,7 @@
 mod authority;
 mod backup;
 mod check;
+mod conflicts;
 mod credential;
 mod device;
 mod erase;
@@ -21,7 +22,9 @@ mod site;
 mod site_settings;
 mod staff_card;
 mod status;
+mod undo;
 mod upgrade;
+mod write_selection;
 
 use std::io::Write;
 
@@ -46,6 +49,11 @@ pub enum Command {
     Drill(check::CheckArguments),
     /// Write the records or the history of a server or a backup as NDJSON or CSV
     Export(export::ExportCommand),
+    /// Revert the writes that one device made in a period, member by member, and keep all later edits
+    Undo(undo::UndoArguments),
+    /// List or resolve many conflicts at once
+    #[command(subcommand)]
+    Conflicts(conflicts::ConflictsCommand),
     /// Write or verify an encrypted, incremental backup, from which a site that is lost whole can continue
     Backup(backup::BackupCommand),
     /// Force a recovery when devices that a spare needs are gone for good. An ordinary rebuild needs only `serve`
@@ -97,6 +105,8 @@ impl Command {
             Self::Check(arguments) => arguments.run_check(),
             Self::Drill(arguments) => arguments.run_drill(),
             Self::Export(command) => command.run(),
+            Self::Undo(arguments) => arguments.run(),
+            Self::Conflicts(command) => command.run(),
             Self::Backup(command) => command.run(),
             Self::Restore(command) => command.run(),
             Self::Fleet(command) => command.run(),

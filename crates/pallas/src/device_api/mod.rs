@@ -24,6 +24,7 @@ use tokio::net::TcpListener;
 
 pub use self::access::{AccessArguments, TOKEN_FILE};
 use self::error::ApiError;
+pub use self::representation::ConflictBody;
 
 const OPENAPI_DESCRIPTION: &str = include_str!("../../../../docs/openapi.yaml");
 
