@@ -40,8 +40,6 @@ No fix was tried for these known issues:
 
 | Case | Reason |
 |---|---|
-| `a_spare_needs_no_excluded_device_for_unsealed_content` | An order copies the unsealed batches to the new ensemble, but not the content that they name. The server would have to place that content again before it serves |
-| `upload_refused_on_small_store` | 0.4.0 passes. The refusal comes once fragments, also the attachment's own, fill 1.9 MB of the store. Content is then limited to half of the outbox's share, 280 kB, which is about one chunk. That this is the cause is not confirmed |
 | `check_misses_standby_fault` | No message carries a standby's fault to the server |
 | `a_spare_that_lacks_the_root_names_its_holders` | The voters would need a new record with those names |
 | `a_full_site_serves_a_read_of_a_record_whose_write_waits_for_space` | An answer does not say whether it includes a write in the gap, so an overlay could apply an increment twice |
