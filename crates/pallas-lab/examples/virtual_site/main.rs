@@ -16,13 +16,16 @@ mod subscribers;
 #[cfg(test)]
 mod tests;
 
+use std::fs::File;
+use std::io::{BufWriter, Write};
+use std::path::PathBuf;
 use std::time::Duration;
 
 use clap::Parser;
 use pallas_lab::emulator::BitRate;
 use tokio::time::{Instant, sleep, timeout};
 
-use self::network::run_in_virtual_time;
+use self::network::{SharedNetwork, run_in_virtual_time};
 use self::report::{RebuildTimes, ServiceReport, print_timeline};
 use self::site::Site;
 
@@ -77,6 +80,9 @@ struct Options {
     /// Print the use of the link at this interval
     #[arg(long, value_parser = humantime::parse_duration)]
     timeline: Option<Duration>,
+    /// Write a line for each transmission to this file, for experiments/airtime/summarize.py
+    #[arg(long)]
+    transmission_log: Option<PathBuf>,
     /// Seed of the medium and the trace. Keys and timers differ in each run
     #[arg(long, default_value_t = 1)]
     seed: u64,
@@ -115,6 +121,15 @@ async fn measure_rebuild(site: &Site) -> RebuildTimes {
     times
 }
 
+async fn log_transmissions(network: SharedNetwork, path: PathBuf) -> std::io::Result<()> {
+    let mut output = BufWriter::new(File::create(path)?);
+    loop {
+        network.lock().write_transmissions(&mut output)?;
+        output.flush()?;
+        sleep(POLL_INTERVAL).await;
+    }
+}
+
 fn main() {
     let options = Options::parse();
     tracing_subscriber::fmt()
@@ -124,6 +139,10 @@ fn main() {
     run_in_virtual_time(options.seed, async move |network| {
         let site = Site::start(network, options).await;
         site.options.timeline.inspect(|&interval| _ = tokio::spawn(print_timeline(site.clone(), interval)));
+        if let Some(path) = site.options.transmission_log.clone() {
+            let logging = log_transmissions(site.network.clone(), path);
+            tokio::spawn(async { logging.await.expect("cannot write the file of --transmission-log") });
+        }
         sleep(WARM_UP_DURATION).await;
         if site.options.serve.is_empty() {
             println!("{}", measure_rebuild(&site).await);

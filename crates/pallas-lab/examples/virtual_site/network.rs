@@ -21,6 +21,8 @@ const FIRST_SERVER_IP: u32 = 11 << 24;
 /// The resolution of tokio's timers.
 const TIMER_TICK: Duration = Duration::from_millis(1);
 const MIN_LONG_PACKET_BYTES: usize = 300;
+/// This much of the debug text of a message includes the name of its variant.
+const MAX_MESSAGE_PREFIX_BYTES: usize = 128;
 
 const fn create_address(ip: u32) -> SocketAddr {
     SocketAddr::new(std::net::IpAddr::V4(Ipv4Addr::from_bits(ip)), 7000)
@@ -73,6 +75,8 @@ pub struct Network {
     pub unreachable: HashSet<SocketAddr>,
     /// The number of sent packets, by whether a device sent them and by their kind.
     pub packet_counts: BTreeMap<(bool, &'static str), u64>,
+    /// The same for the server's received and sent messages, once a timeline needs them.
+    pub message_counts: Option<BTreeMap<(bool, String), u64>>,
     origin: Instant,
     inboxes: HashMap<SocketAddr, Inbox>,
     /// Each packet with its receiver, by arrival time and a sequence number.
@@ -86,7 +90,7 @@ impl Network {
     pub fn new(seed: u64) -> Self {
         let (unreachable, packet_counts, inboxes, in_flight) = Default::default();
         let (medium, origin) = (Medium::new(seed), Instant::now());
-        Self { medium, unreachable, packet_counts, origin, inboxes, in_flight, next_sequence: 0 }
+        Self { medium, unreachable, packet_counts, message_counts: None, origin, inboxes, in_flight, next_sequence: 0 }
     }
 
     fn send_packet(&mut self, packet: Packet) {
@@ -104,6 +108,37 @@ impl Network {
                 }
             }
         }
+    }
+
+    pub fn count_message(&mut self, is_uplink: bool, message: &impl std::fmt::Debug) {
+        let Some(counts) = &mut self.message_counts else { return };
+        let mut buffer = [0; MAX_MESSAGE_PREFIX_BYTES];
+        // The full buffer ends the formatting of a long message.
+        let _ = io::Write::write_fmt(&mut &mut buffer[..], format_args!("{message:?}"));
+        let text = String::from_utf8_lossy(&buffer);
+        let variant = text.split_once("body: ").and_then(|(_, body)| body.split_once('(')).map_or(&*text, |pair| pair.1);
+        *counts.entry((is_uplink, variant.chars().take_while(char::is_ascii_alphabetic).collect())).or_default() += 1;
+    }
+
+    /// Writes a line for each transmission since the last call: its start and duration in microseconds, cell, direction,
+    /// device, Mbit/s, the kind and IP bytes of its first packet, its number of packets, and whether any was received.
+    pub fn write_transmissions(&mut self, output: &mut impl io::Write) -> io::Result<()> {
+        self.medium.take_transmissions().into_iter().try_for_each(|(cell, record)| {
+            let (period, frame) = (record.period, record.first_frame);
+            writeln!(
+                output,
+                "{} {} {cell} {:?} {} {} {} {} {} {}",
+                period.start.as_micros(),
+                (period.end - period.start).as_micros(),
+                frame.direction,
+                frame.station,
+                frame.bits_per_second / 1e6,
+                frame.packet.map_or("null", |packet| classify_packet(&packet.payload)),
+                frame.bytes,
+                record.frame_count,
+                record.is_received,
+            )
+        })
     }
 
     fn schedule_delivery(&mut self, arrival: Duration, receiver: SocketAddr, packet: Packet) {

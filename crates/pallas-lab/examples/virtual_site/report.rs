@@ -1,5 +1,6 @@
 //! What a run measures.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
@@ -114,21 +115,28 @@ fn describe_channel(counters: LinkCounters, duration: Duration) -> String {
     )
 }
 
-/// Prints the server's state, the use of the link and the packets a second of each kind, once in each `interval`.
+/// The keys of `counts` say whether a device is the sender.
+fn format_rates(counts: &BTreeMap<(bool, impl fmt::Display), u64>, interval: Duration) -> String {
+    let [downlink, uplink] = [false, true].map(|is_uplink| {
+        let counts = counts.iter().filter(|((other, _), _)| *other == is_uplink);
+        let rates = counts.map(|((_, kind), &count)| format!(" {kind} {:.0}", count as f64 / interval.as_secs_f64()));
+        String::from_iter(rates)
+    });
+    format!("up{uplink}; down{downlink}")
+}
+
+/// Prints the server's state, the use of the link and the packets and messages a second of each kind, once in each `interval`.
 pub async fn print_timeline(site: Arc<Site>, interval: Duration) {
     let (start_time, mut previous) = (Instant::now(), site.network.lock().medium.counters);
     site.network.lock().packet_counts.clear();
+    site.network.lock().message_counts = Some(BTreeMap::new());
     loop {
         tokio::time::sleep(interval).await;
         let counters = site.network.lock().medium.counters;
         let difference = counters - std::mem::replace(&mut previous, counters);
         let packet_counts = std::mem::take(&mut site.network.lock().packet_counts);
-        let [downlink, uplink] = [false, true].map(|is_uplink| {
-            let counts = packet_counts.iter().filter(|((other, _), _)| *other == is_uplink);
-            let rates =
-                counts.map(|((_, kind), &count)| format!(" {kind} {:.0}", count as f64 / interval.as_secs_f64()));
-            String::from_iter(rates)
-        });
+        let message_counts = site.network.lock().message_counts.replace(BTreeMap::new()).unwrap_or_default();
+        let (packets, messages) = (format_rates(&packet_counts, interval), format_rates(&message_counts, interval));
         let server = site.server.lock().clone();
         let state = server.map_or("no server".into(), |server| {
             let server = server.lock();
@@ -137,6 +145,6 @@ pub async fn print_timeline(site: Arc<Site>, interval: Duration) {
             format!("{:?} {} {:.1} MB", status.state, status.saved_position.0, restored_bytes as f64 / 1e6)
         });
         let (time, channel) = (start_time.elapsed().as_secs_f64(), describe_channel(difference, interval));
-        println!("{time:5.1} {state}; {channel}; up{uplink}; down{downlink}");
+        println!("{time:5.1} {state}; {channel}; {packets}\n      messages {messages}");
     }
 }

@@ -32,6 +32,7 @@ const COMPLETION_DELAY: Duration = Duration::from_millis(2);
 pub struct ServerNode {
     pub machine: Server,
     endpoint: Endpoint,
+    network: SharedNetwork,
     keyring: Keyring,
     workspace: MemoryWorkspace<LogEntry>,
     log_index: LogIndex,
@@ -60,6 +61,7 @@ pub fn start_server(network: &SharedNetwork, index: usize, credential: &Credenti
     let node = Arc::new(Mutex::new(ServerNode {
         machine: Server::new(Instant::default(), config),
         endpoint,
+        network: network.clone(),
         keyring,
         workspace: MemoryWorkspace::new(MemoryFiles::default(), ENTRIES_PER_STRIPE),
         log_index: LogIndex::default(),
@@ -142,7 +144,9 @@ impl ServerNode {
             }
             pallas_net::Event::Message { id, bytes } => {
                 self.record_measurements(id);
-                Event::Message { connection: id, message: DeviceMessage::decode(&bytes).unwrap() }
+                let message = DeviceMessage::decode(&bytes).unwrap();
+                self.network.lock().count_message(true, &message);
+                Event::Message { connection: id, message }
             }
         }
     }
@@ -166,7 +170,10 @@ impl ServerNode {
 
     fn run_effect(&mut self, effect: Effect) -> Option<Event> {
         match effect {
-            Effect::Send { connection, message } => self.endpoint.send_message(connection, message.to_outgoing()),
+            Effect::Send { connection, message } => {
+                self.network.lock().count_message(false, &message);
+                self.endpoint.send_message(connection, message.to_outgoing());
+            }
             Effect::Close(connection) => self.endpoint.close(connection),
             Effect::StoreGenesis(_) => return Some(Event::GenesisStored),
             Effect::AppendBatch { hash, .. } => return Some(Event::BatchDurable(hash)),

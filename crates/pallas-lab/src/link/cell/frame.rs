@@ -13,7 +13,7 @@ pub enum Direction {
     ToDevice,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Frame<P> {
     pub station: usize,
     pub direction: Direction,

@@ -81,6 +81,16 @@ impl Transmission {
     }
 }
 
+/// A finished transmission of data frames.
+#[derive(Debug)]
+pub struct TransmissionRecord<P> {
+    pub period: Range<Duration>,
+    pub first_frame: Frame<P>,
+    pub frame_count: usize,
+    /// Whether the receiver has got any frame.
+    pub is_received: bool,
+}
+
 #[derive(Debug)]
 pub struct Cell<P> {
     pub options: CellOptions,
@@ -89,6 +99,8 @@ pub struct Cell<P> {
     pub departures: VecDeque<(Duration, Frame<P>)>,
     /// The frames that found their queue full, or exceeded their lifetime or the retry limit.
     pub dropped_frames: Vec<Frame<P>>,
+    /// Filled only if it is present.
+    pub transmission_log: Option<Vec<TransmissionRecord<P>>>,
     radios: FxHashMap<RadioId, Radio<P>>,
     domains: Vec<SensingDomain>,
     transmissions: Vec<Transmission>,
@@ -97,13 +109,14 @@ pub struct Cell<P> {
     rng: SmallRng,
 }
 
-impl<P> Cell<P> {
+impl<P: Clone> Cell<P> {
     pub fn new(seed: u64) -> Self {
         Self {
             options: CellOptions::default(),
             channel_use: ChannelUse::default(),
             departures: VecDeque::new(),
             dropped_frames: Vec::new(),
+            transmission_log: None,
             radios: FxHashMap::default(),
             domains: vec![SensingDomain::default()],
             transmissions: Vec::new(),
@@ -294,6 +307,11 @@ impl<P> Cell<P> {
         let Transmission { sender, kind, .. } = *transmission;
         let response_end = now + self.get_radio(sender).get_control_airtime();
         let has_response = self.receive_transmission(transmission);
+        if let (Some(log), TransmissionKind::Data { frame_count }) = (&mut self.transmission_log, kind) {
+            let first_frame = self.radios.entry(sender).or_default().get_first_frame().clone();
+            let period = transmission.period.clone();
+            log.push(TransmissionRecord { period, first_frame, frame_count, is_received: has_response });
+        }
         if has_response {
             self.transmissions.iter_mut().for_each(|other| other.interference.push(now..response_end));
             // The access point sends the response, or has announced its duration to all stations.

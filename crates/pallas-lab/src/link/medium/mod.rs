@@ -12,7 +12,7 @@ use rand::{Rng, SeedableRng};
 use serde::Serialize;
 
 pub use self::roaming::AccessPointReport;
-use super::cell::{Cell, CellOptions, Direction, Frame, StationTraits};
+use super::cell::{Cell, CellOptions, Direction, Frame, StationTraits, TransmissionRecord};
 use super::phone_radio::{ACTIVE_TIMEOUT, BEACON_INTERVAL, round_up_time};
 use crate::scenario::{BitRate, LinkConfig, LossScope, MediumKind};
 
@@ -255,6 +255,12 @@ impl<P: Clone> Medium<P> {
             };
             self.schedule_arrivals(departure + delay, frame);
         }
+    }
+
+    /// Returns the transmissions since the last call, each with its cell. The first call starts their recording.
+    pub fn take_transmissions(&mut self) -> Vec<(usize, TransmissionRecord<Option<P>>)> {
+        let logs = self.channels.iter_mut().map(|channel| channel.cell.transmission_log.replace(Vec::new()));
+        logs.enumerate().flat_map(|(index, log)| log.into_iter().flatten().map(move |record| (index, record))).collect()
     }
 
     /// Returns when [`Self::poll_arrival`] must be called again.
