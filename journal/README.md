@@ -16,7 +16,8 @@ Each file has one decision: its problem, the options with their numbers, and wha
 | [Large read answers on a saturated link](read-overload.md) | Current |
 | [One transmit gate, and frames for hidden stations](link-gate.md) | Current |
 | [Turns as timed bursts, in the product](link-bursts.md) | Current |
-| [Slots for long packets among hidden stations](link-slots.md) | Current |
+| [Slots for long packets among hidden stations](link-slots.md) | Superseded in part by [link-rate-probes](link-rate-probes.md) |
+| [Rate probes, and the server's packets in frames](link-rate-probes.md) | Current |
 | [A schedule for each cell](link-cells.md) | Current |
 | [Shares of the link for six classes](link-classes.md) | Current |
 | [Sleeping phones and dead sockets](sleeping-phones.md) | Current |

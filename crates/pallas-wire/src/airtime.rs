@@ -22,12 +22,18 @@ impl From<u32> for ByteCost {
 impl ByteCost {
     /// 50 Mbit/s. Faster stations deliver a message in one aggregate frame, so arrival times cannot rank them.
     pub const MIN: Self = Self(160);
+    /// About 9 Mbit/s. From this cost on, a full packet outlasts the backoffs of stations that cannot hear it.
+    pub const MIN_SLOW: Self = Self(900);
     /// 250 kbit/s.
     const MAX: Self = Self(32_000);
 
     pub fn from_transfer(byte_count: u64, duration: Duration) -> Self {
         let nanoseconds = duration.as_nanos() / u128::from(byte_count.max(1));
         u32::try_from(nanoseconds).map_or(Self::MAX, Self::from)
+    }
+
+    pub fn is_slow(self) -> bool {
+        self >= Self::MIN_SLOW
     }
 
     pub fn get_airtime(self, byte_count: u64) -> Duration {
@@ -93,6 +99,8 @@ pub struct ConnectionMeasurements {
     /// The shortest round trip of the last second.
     pub recent_round_trip: Option<Duration>,
     pub cost_sample: Option<CostSample>,
+    /// What the device has measured of a rate probe. Unless it is slow, it is only a lower bound.
+    pub reported_cost: Option<ByteCost>,
     /// The cell that [`LinkPlan::cell_changes`] has last named.
     pub cell: CellId,
 }
@@ -114,11 +122,16 @@ pub struct PacketCounts {
     pub lost: u64,
     /// Those that their radio has repeated, or that have waited for the channel.
     pub late: u64,
+    /// The late ones that have waited longer than a radio repeats a packet.
+    pub queued: u64,
 }
 
 impl std::ops::AddAssign for PacketCounts {
     fn add_assign(&mut self, other: Self) {
-        *self = Self { total: self.total + other.total, lost: self.lost + other.lost, late: self.late + other.late };
+        self.total += other.total;
+        self.lost += other.lost;
+        self.late += other.late;
+        self.queued += other.queued;
     }
 }
 
@@ -134,6 +147,8 @@ pub struct LinkLoad {
     pub hidden_hint_count: u64,
     /// The share of lost packets in bursts, which their radios repeat until they arrive.
     pub burst_loss: f64,
+    /// Whether the server's packets have filled their time in the last [`Frame`] of any cell.
+    pub is_downlink_full: bool,
     /// Until then, the transport has extended the windows of the current [`Frame`] and of the next by slots.
     pub slot_ends: [Instant; 2],
 }

@@ -116,7 +116,8 @@ impl Network {
         // The full buffer ends the formatting of a long message.
         let _ = io::Write::write_fmt(&mut &mut buffer[..], format_args!("{message:?}"));
         let text = String::from_utf8_lossy(&buffer);
-        let variant = text.split_once("body: ").and_then(|(_, body)| body.split_once('(')).map_or(&*text, |pair| pair.1);
+        let variant =
+            text.split_once("body: ").and_then(|(_, body)| body.split_once('(')).map_or(&*text, |pair| pair.1);
         *counts.entry((is_uplink, variant.chars().take_while(char::is_ascii_alphabetic).collect())).or_default() += 1;
     }
 

@@ -5,12 +5,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pallas_wire::access_point::CellId;
+use pallas_wire::airtime::ByteCost;
 use quinn::udp::Transmit;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use super::exchange::ExchangeQueue;
-use super::gate::{DeviceTime, Gate, compute_slot_delay, is_slow};
+use super::gate::{DeviceTime, Gate, compute_slot_delay};
 use super::peer_clock::PeerClock;
 use super::shared_socket::SharedSocket;
 use super::slot::SlotRequest;
@@ -37,8 +38,8 @@ impl DialFields {
     pub fn create_request(socket: &SharedSocket, clock_ms: u16, is_retry: bool) -> Self {
         let (link_state, mut gate) = (socket.link_state.lock(), Gate::new(Instant::now()));
         gate.cost = link_state.own_cost;
-        let slot = SlotRequest::new(clock_ms, gate.estimate_airtime(FLIGHT_BYTES), gate.cost);
-        let slot = gate.cost.map_or(is_retry, is_slow).then_some(slot);
+        let slot = SlotRequest::new(clock_ms, gate.estimate_airtime(FLIGHT_BYTES));
+        let slot = gate.cost.map_or(is_retry, ByteCost::is_slow).then_some(slot);
         Self::Request { had_hidden_stations: link_state.had_hidden_stations, slot }
     }
 
@@ -61,7 +62,7 @@ impl DialFields {
     pub fn allocate_slots(socket: &SharedSocket, request: SlotRequest) -> Option<Self> {
         let (now, mut link_state) = (Instant::now(), socket.link_state.lock());
         let mut clock = PeerClock::new(now);
-        clock.record_arrival(now, Duration::from_millis(u16::from_le_bytes(request.sent_at).into()), 0, false);
+        clock.record_arrival(now, Duration::from_millis(u16::from_le_bytes(request.sent_at).into()));
         let mut allocate_slot = |time, datagram_count| {
             let airtime = request.get_airtime().min(MAX_DATAGRAM_AIRTIME) * datagram_count;
             let demand = SlotDemand { airtime, is_slow: true, is_urgent: false, max_delay: MAX_DIAL_DELAY };
@@ -90,7 +91,7 @@ pub struct HandshakeGate<'a> {
 impl<'a> HandshakeGate<'a> {
     pub fn new(socket: &'a SharedSocket, server: SocketAddr) -> Self {
         let queue = Arc::new(ExchangeQueue::new(Instant::now(), false));
-        queue.gate.lock().uses_slots = true;
+        queue.gate.lock().holds_datagrams = true;
         socket.router.add_gate(server, queue.clone());
         Self { socket, server, queue }
     }

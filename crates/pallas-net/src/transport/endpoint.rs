@@ -62,7 +62,8 @@ pub enum Event {
         id: ConnectionId,
         bytes: Bytes,
     },
-    /// On a server: packets of a burst have arrived. Its messages follow once it is complete.
+    /// On a server: packets of a burst have arrived, whose messages follow once it is complete. With no progress, other
+    /// packets have shown that the device is in contact, or what it costs.
     Burst {
         id: ConnectionId,
         progress: BurstProgress,
@@ -207,7 +208,8 @@ impl ConnectionTable {
         loop {
             let arrivals = exchange.run_step(&self.statistics, &self.queue_monitor).await?;
             self.record_cost_sample(id, arrivals.cost_sample);
-            if let Some(progress) = arrivals.progress {
+            let has_only_news = arrivals.has_news && arrivals.messages.is_empty();
+            if let Some(progress) = arrivals.progress.or(has_only_news.then(BurstProgress::default)) {
                 self.emit_event(Event::Burst { id, progress }).await;
             }
             for bytes in arrivals.messages {
@@ -415,6 +417,9 @@ impl Endpoint {
         if table.socket.link_state.lock().apply_plan(origin, &plan) {
             table.connections.lock().values().for_each(|open| open.exchange_queue.request_advice());
         }
+        if table.socket.link_state.lock().rate_survey.take_announcement() {
+            table.connections.lock().values().for_each(|open| open.exchange_queue.request_rate_probe());
+        }
         for (id, cell) in plan.cell_changes {
             table.connections.lock().entry(id).and_modify(|open| open.exchange_queue.set_cell(cell));
         }
@@ -461,6 +466,7 @@ impl Endpoint {
             min_round_trip: exchange_queue.min_round_trip.lock().get_minimum().unwrap_or_else(|| connection.min_rtt()),
             recent_round_trip: exchange_queue.get_recent_round_trip(),
             cost_sample: cost_sample.take(),
+            reported_cost: exchange_queue.gate.lock().cost,
             cell: exchange_queue.get_cell(),
         })
     }
@@ -481,6 +487,7 @@ impl Endpoint {
             packet_counts: link_state.take_packet_counts(),
             hidden_hint_count: link_state.hidden_hint_count,
             burst_loss: link_state.burst_loss,
+            is_downlink_full: link_state.is_downlink_full(),
             slot_ends: link_state.get_slot_ends(Instant::now()),
         }
     }

@@ -36,16 +36,18 @@ const MIN_VERY_SLOW_SPACING: Duration = Duration::from_millis(70);
 /// Bounds what a server can impose.
 const MAX_DELAY: Duration = Duration::from_secs(1);
 /// Among hidden stations, a packet needs a slot if it exceeds both this airtime and this size.
-const MAX_WINDOW_AIRTIME: Duration = Duration::from_micros(900);
+const MAX_WINDOW_AIRTIME: Duration = Duration::from_micros(700);
 const MAX_SHORT_PACKET_BYTES: usize = 200;
 /// The headers of UDP, IP and Wi-Fi.
-const FRAME_OVERHEAD_BYTES: usize = 72;
-/// In nanoseconds for each byte. A lower cost cannot be told from the noise of its measurement.
-const MIN_SLOW_COST: u32 = 900;
+pub const FRAME_OVERHEAD_BYTES: usize = 72;
+/// In nanoseconds for each byte.
 const MIN_VERY_SLOW_COST: u32 = 2_500;
-/// A device assumes this cost if it must still show its own, or if this many retries are unanswered.
+/// A device assumes this cost until it knows its own, or if this many retries are unanswered.
 const ASSUMED_COST: u32 = 4_000;
 const MIN_SLOW_RETRY_COUNT: u32 = 2;
+/// The same after a fast rate probe. The uplink may be slower than the downlink.
+const MIN_REFUTING_RETRY_COUNT: u32 = 4;
+const MIN_CONTENDED_PACE: Duration = Duration::from_millis(200);
 /// The frames of a restore are longer, and a slow device's turn fits into one.
 const MAX_SLOTTED_TURN_PERIOD: Duration = Duration::from_millis(250);
 /// A slow device multiplies the pace by its relative cost to this power.
@@ -67,15 +69,20 @@ pub struct GateAdvice {
     pub is_crowded: bool,
     /// Whether an unmeasured device of a crowded site needs slots. Those of all devices fill the calendar for seconds.
     pub expects_slow_devices: bool,
-    /// What the device's bytes cost, once its packets have shown that.
-    pub cost: Option<ByteCost>,
     pub turn: Option<TurnAdvice>,
     pub frame: Option<FrameAdvice>,
 }
 
 /// Follows each packet of a device's exchange, from release 0.5.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Departure {
+pub struct Departure {
+    pub access: Access,
+    /// What the device has measured of the last rate probe, if that was conclusive.
+    pub cost: Option<ByteCost>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Access {
     /// Each with what the packet's timestamp omits, in 256ths of a millisecond.
     Contended(u8),
     SlotStart(u8),
@@ -88,6 +95,10 @@ pub enum Departure {
 pub enum GatePacket {
     Request(SlotRequest, Departure),
     Grant(Option<SlotAdvice>, GateAdvice),
+    /// Zeros fill its datagram.
+    RateProbe {
+        index: u8,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -147,12 +158,13 @@ pub struct Gate {
     /// When packets may leave outside a window.
     reply_period: Range<Instant>,
     next_send_time: Instant,
-    has_advice: bool,
     expects_slow_devices: bool,
     pub cost: Option<ByteCost>,
     pub slot: Slot,
     /// Whether long packets wait for a slot.
-    pub uses_slots: bool,
+    uses_slots: bool,
+    /// Whether the owner of a gate without advice decides when each datagram leaves.
+    pub holds_datagrams: bool,
 }
 
 /// Returns the milliseconds from `clock_ms` to `time`.
@@ -164,10 +176,6 @@ fn compute_delay_ms(clock_ms: u16, time: DeviceTime) -> i64 {
 pub fn compute_slot_delay(clock_ms: u16, start: DeviceTime) -> Option<Duration> {
     let delay_ms = compute_delay_ms(clock_ms, start).try_into().ok()?;
     Some(Duration::from_millis(delay_ms).min(MAX_SLOT_DELAY + MAX_DELAY))
-}
-
-pub fn is_slow(cost: ByteCost) -> bool {
-    cost >= ByteCost::from(MIN_SLOW_COST)
 }
 
 impl Gate {
@@ -183,21 +191,18 @@ impl Gate {
             turn_start: now,
             reply_period: now..now,
             next_send_time: now,
-            has_advice: false,
             expects_slow_devices: false,
             cost: None,
             slot: Slot::new(now),
             uses_slots: false,
+            holds_datagrams: false,
         }
     }
 
     /// `clock_ms` is the time of the device's timestamps at `now`.
     pub fn apply_advice(&mut self, now: Instant, clock_ms: u16, advice: GateAdvice) {
         let get_delay_ms = |time| compute_delay_ms(clock_ms, time);
-        // Hidden stations may have appeared because phones have moved away from the access point.
-        let is_new_verdict = advice.spacing_ms > 0 && self.spacing.is_zero() && self.has_advice;
-        self.cost = advice.cost.or(self.cost.filter(|&cost| !is_new_verdict || is_slow(cost)));
-        (self.has_advice, self.expects_slow_devices) = (true, advice.expects_slow_devices);
+        self.expects_slow_devices = advice.expects_slow_devices;
         self.spacing = Duration::from_millis(advice.spacing_ms.into());
         self.pace = Duration::from_millis(advice.pace_ms.into());
         self.caution_start = advice.is_crowded.then_some(now + ADVICE_LIFETIME);
@@ -237,10 +242,11 @@ impl Gate {
 
     /// Returns the airtime of a datagram of `byte_count` bytes.
     pub fn estimate_airtime(&self, byte_count: usize) -> Duration {
-        let must_show_cost = self.cost.is_none() && (self.expects_slow_devices || self.caution_start.is_none());
-        let may_be_slow = must_show_cost || self.retry_count >= MIN_SLOW_RETRY_COUNT;
+        let is_unknown = self.cost.is_none() && (self.expects_slow_devices || self.caution_start.is_none());
+        let min_retry_count = if self.cost.is_some() { MIN_REFUTING_RETRY_COUNT } else { MIN_SLOW_RETRY_COUNT };
+        let may_be_slow = is_unknown || self.retry_count >= min_retry_count;
         let assumed_cost = if may_be_slow { ASSUMED_COST.into() } else { ByteCost::MIN };
-        let cost = self.cost.filter(|&cost| is_slow(cost)).unwrap_or(assumed_cost);
+        let cost = self.cost.filter(|cost| cost.is_slow()).unwrap_or(assumed_cost);
         cost.get_airtime((byte_count + FRAME_OVERHEAD_BYTES) as u64)
     }
 
@@ -251,29 +257,17 @@ impl Gate {
     }
 
     fn get_pace_factor(&self) -> f64 {
-        let cost = self.cost.filter(|&cost| is_slow(cost));
+        let cost = self.cost.filter(|cost| cost.is_slow());
         cost.map_or(1.0, |cost| cost.get_ratio(ByteCost::MIN).powf(PACE_COST_EXPONENT))
     }
 
-    /// The gate of a server holds only long packets, and has no windows.
-    fn is_server(&self) -> bool {
-        self.uses_slots && self.windows.is_none()
-    }
-
     pub fn needs_slot(&self, byte_count: usize) -> bool {
-        self.uses_slots
-            && !(self.is_server() && self.cost.is_none())
-            && byte_count > MAX_SHORT_PACKET_BYTES
-            && self.estimate_airtime(byte_count) > MAX_WINDOW_AIRTIME
+        self.uses_slots && byte_count > MAX_SHORT_PACKET_BYTES && self.estimate_airtime(byte_count) > MAX_WINDOW_AIRTIME
     }
 
-    /// A server's QUIC packets belong to bulk transfers, whose aggregate frames are long even for a fast device.
-    pub fn needs_slot_for_datagram(&self, byte_count: usize) -> bool {
-        if self.is_server() {
-            self.cost.is_some() && byte_count > MAX_SHORT_PACKET_BYTES
-        } else {
-            self.needs_slot(byte_count)
-        }
+    /// Returns whether several packets together need a slot, because the window is too full to take them one by one.
+    pub fn prefers_slots(&self) -> bool {
+        self.has_slotted_turns() && self.pace >= MIN_CONTENDED_PACE
     }
 
     /// Returns whether the frames are so short that bursts need slots too.
@@ -283,7 +277,7 @@ impl Gate {
 
     /// Returns whether a slot may hold too few packets of a burst for its parity and its cost sample.
     pub fn avoids_bursts(&self) -> bool {
-        self.has_slotted_turns() && self.cost.is_none_or(is_slow)
+        self.has_slotted_turns() && self.cost.is_none_or(ByteCost::is_slow)
     }
 
     pub fn has_hidden_stations(&self) -> bool {
@@ -294,6 +288,7 @@ impl Gate {
     pub fn is_restrictive(&self, now: Instant) -> bool {
         !self.get_spacing(now).is_zero()
             || self.uses_slots
+            || self.holds_datagrams
             || self.turn_start > now
             || (self.windows.is_some() && !self.reply_period.contains(&now))
     }
@@ -308,6 +303,9 @@ impl Gate {
             // The pace holds back only requests, but the other packets of such devices suffice to jam a window.
             _ if self.has_slotted_turns() && self.is_very_slow() => {
                 self.pace.mul_f64(self.get_pace_factor() / 2.0).clamp(MIN_VERY_SLOW_SPACING, MAX_DELAY)
+            }
+            _ if self.has_slotted_turns() && self.cost.is_some_and(ByteCost::is_slow) => {
+                (self.pace / 2).min(MAX_DELAY).max(self.spacing)
             }
             _ => self.spacing,
         }

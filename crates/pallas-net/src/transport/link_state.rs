@@ -10,11 +10,14 @@ use tokio::time::Instant;
 
 use super::burst::BurstConditions;
 use super::gate::{FrameAdvice, GateAdvice, ReplyRule, TurnAdvice};
-use super::peer_clock::PeerClock;
-use super::slot_calendar::{SlotCalendar, SlotDemand};
+use super::peer_clock::{PacketDelay, PeerClock};
+use super::rate_probe::RateSurvey;
+use super::slot_calendar::{SlotCalendar, SlotDemand, is_restore_frame};
 
 /// A packet is late if it arrives this long after its timestamp predicts. Its radio has then repeated it, or has waited.
 const LATE_PACKET_DELAY: Duration = Duration::from_millis(8);
+/// No radio repeats a packet for this long, so it has waited.
+const QUEUED_PACKET_DELAY: Duration = Duration::from_millis(60);
 /// A longer gap in the packet numbers is that of a device which was out of range.
 const MAX_GAP_PACKETS: u32 = 8;
 /// The loss rate is the mean over about this many packets, and the packet rate over this many bursts.
@@ -22,12 +25,10 @@ const LOSS_AVERAGING_COUNT: f64 = 2_000.0;
 const RATE_AVERAGING_COUNT: f64 = 8.0;
 /// A higher loss is that of an overflowing queue, which parity would only lengthen.
 const MAX_LOSS: f64 = 0.12;
-/// Frames end the collapse of fast stations within this time. A later loss above this share shows slow ones.
-const MAX_RECOVERY_TIME: Duration = Duration::from_secs(5);
-const MAX_RECOVERED_LOSS: f64 = 0.25;
-const CONTENTION_AVERAGING_COUNT: f64 = 500.0;
-/// A window that takes less than this fraction of its frame has no space for replies, which get slots behind it.
-const SLOTTED_PERIOD_MULTIPLE: u32 = 4;
+/// A cell is collapsing above these shares of lost and of late packets, among about the last of this number.
+const MIN_COLLAPSE_LOSS: f64 = 0.3;
+const MIN_COLLAPSE_LATE_SHARE: f64 = 0.1;
+const COLLAPSE_AVERAGING_COUNT: f64 = 100.0;
 /// A slot is allocated at least this long before its window, whose next turn is then not granted yet.
 const SLOT_LEAD: Duration = Duration::from_millis(110);
 /// Devices miss their slots by more than a reply takes, so this spacing only makes collisions rare.
@@ -41,6 +42,9 @@ struct CellState {
     calendar: SlotCalendar,
     /// Since they were last taken.
     packet_counts: PacketCounts,
+    /// The recent shares of lost and of late packets.
+    loss_share: f64,
+    late_share: f64,
 }
 
 #[derive(Debug)]
@@ -49,10 +53,7 @@ pub struct LinkState {
     /// The origin of the times in `policy`.
     pub origin: Instant,
     cells: BTreeMap<CellId, CellState>,
-    /// The share of lost packets among those that contend, and since when the site has had frames in service.
-    contention_loss: f64,
-    frames_start: Option<Instant>,
-    expects_slow_devices: bool,
+    pub rate_survey: RateSurvey,
     pub burst_loss: f64,
     /// The number of packets that `burst_loss` counts as.
     loss_sample_count: f64,
@@ -61,8 +62,9 @@ pub struct LinkState {
     pub hidden_hint_count: u64,
     /// On a device: whether a path has dropped the full packets of a burst.
     pub has_narrow_path: bool,
-    /// On a device: what the last server has measured of its link.
+    /// On a device: the result of the last conclusive rate probe, and whether a later probe has begun.
     pub own_cost: Option<ByteCost>,
+    pub is_own_cost_outdated: bool,
     pub had_hidden_stations: bool,
 }
 
@@ -74,14 +76,13 @@ impl Default for LinkState {
             origin: Instant::now(),
             cells: BTreeMap::new(),
             burst_loss: f64::from(conditions.loss_per_mille) / 1000.0,
-            contention_loss: 0.0,
-            frames_start: None,
-            expects_slow_devices: false,
+            rate_survey: RateSurvey::default(),
             loss_sample_count: LOSS_AVERAGING_COUNT,
             packets_per_second: conditions.packets_per_second.into(),
             hidden_hint_count: 0,
             has_narrow_path: false,
             own_cost: None,
+            is_own_cost_outdated: false,
             had_hidden_stations: false,
         }
     }
@@ -102,16 +103,12 @@ impl LinkState {
                 _ => state.calendar = SlotCalendar::default(),
             }
         }
-        self.frames_start = self.get_service_frame().map(|_| self.frames_start.unwrap_or_else(Instant::now));
-        self.expects_slow_devices = self.frames_start.is_some_and(|start| {
-            self.expects_slow_devices
-                || (start.elapsed() > MAX_RECOVERY_TIME && self.contention_loss > MAX_RECOVERED_LOSS)
-        });
         // A higher noise may be what has caused the verdict, and the renewal compares with it.
         if previous.spacing.is_zero() && !plan.policy.spacing.is_zero() {
             self.loss_sample_count = LOSS_AVERAGING_COUNT / 10.0;
+            self.rate_survey.start_survey(Instant::now());
         }
-        let has_new_frame = previous.frame.is_none() && plan.policy.frame.is_some();
+        let has_new_frame = plan.policy.frame.is_some() && previous.frame != plan.policy.frame;
         !plan.policy.spacing.is_zero() && (previous.spacing.is_zero() || has_new_frame)
     }
 
@@ -125,12 +122,25 @@ impl LinkState {
         self.cells.entry(first_cell.unwrap_or(cell)).or_default()
     }
 
-    /// Records a packet that has taken `delay` longer than usual, after `lost_count` lost ones.
-    pub fn record_packet(&mut self, cell: CellId, delay: Duration, lost_count: u32) {
+    /// Records a packet that has arrived after `lost_count` lost ones.
+    pub fn record_packet(&mut self, cell: CellId, delay: PacketDelay, lost_count: u32) {
         let lost = if lost_count <= MAX_GAP_PACKETS { lost_count.into() } else { 0 };
-        self.contention_loss += (lost as f64 - self.contention_loss * (1 + lost) as f64) / CONTENTION_AVERAGING_COUNT;
-        self.get_cell(cell).packet_counts +=
-            PacketCounts { total: 1 + lost, lost, late: (delay > LATE_PACKET_DELAY).into() };
+        let (late, queued) = ((delay.lateness > LATE_PACKET_DELAY).into(), (delay.total > QUEUED_PACKET_DELAY).into());
+        let state = self.get_cell(cell);
+        state.packet_counts += PacketCounts { total: 1 + lost, lost, late, queued };
+        for (share, count) in [(&mut state.loss_share, lost), (&mut state.late_share, late)] {
+            *share += (count as f64 - *share * (1 + lost) as f64) / COLLAPSE_AVERAGING_COUNT;
+        }
+        state.calendar.is_collapsing =
+            state.loss_share > MIN_COLLAPSE_LOSS && state.late_share > MIN_COLLAPSE_LATE_SHARE;
+    }
+
+    pub fn is_downlink_full(&self) -> bool {
+        self.cells.values().any(|state| state.calendar.is_downlink_full)
+    }
+
+    pub fn count_cells(&self) -> usize {
+        self.cells.len()
     }
 
     pub fn take_packet_counts(&mut self) -> Vec<(CellId, PacketCounts)> {
@@ -157,9 +167,7 @@ impl LinkState {
 
     /// Returns the frame if its windows are short and the turns leave them free.
     fn get_restore_frame(&self) -> Option<Frame> {
-        self.policy
-            .frame
-            .filter(|frame| self.policy.defers_replies && frame.window * SLOTTED_PERIOD_MULTIPLE < frame.period)
+        self.policy.frame.filter(|&frame| self.policy.defers_replies && is_restore_frame(frame))
     }
 
     fn find_next_window(&self, frame: Frame, time: Instant) -> Instant {
@@ -188,10 +196,10 @@ impl LinkState {
         self.policy.frame.filter(|_| self.policy.defers_replies && self.get_restore_frame().is_none())
     }
 
-    /// Returns the start of a slot for the server's long packets.
-    pub fn allocate_downlink(&mut self, now: Instant, cell: CellId, airtime: Duration) -> Instant {
-        let (Some(frame), plan_time) = (self.get_service_frame(), self.to_plan_time(now)) else { return now };
-        self.origin + self.get_cell(cell).calendar.allocate_downlink(frame, plan_time, airtime).0
+    /// Records that the server has sent a packet of `airtime`.
+    pub fn record_downlink(&mut self, now: Instant, cell: CellId, airtime: Duration) {
+        let (Some(frame), plan_time) = (self.get_service_frame(), self.to_plan_time(now)) else { return };
+        self.get_cell(cell).calendar.record_downlink(frame, plan_time, airtime);
     }
 
     /// Returns when the slots of a restore end behind the current window and the next, on the clock of the plan.
@@ -204,10 +212,16 @@ impl LinkState {
         [0, 1].map(|index| get_end(index).unwrap_or_default())
     }
 
-    /// Returns when a short packet may leave the server from `time` on.
-    pub fn find_downlink_time(&mut self, time: Instant, cell: CellId) -> Instant {
+    /// Returns when a packet of `airtime` may leave the server from `time` on.
+    pub fn find_downlink_time(
+        &mut self,
+        time: Instant,
+        cell: CellId,
+        airtime: Duration,
+        max_queue: Duration,
+    ) -> Instant {
         let (Some(frame), plan_time) = (self.get_service_frame(), self.to_plan_time(time)) else { return time };
-        time.max(self.origin + self.get_cell(cell).calendar.find_downlink_time(frame, plan_time).0)
+        time.max(self.origin + self.get_cell(cell).calendar.find_downlink_time(frame, plan_time, airtime, max_queue).0)
     }
 
     /// Returns the advice for a packet to a device with `clock`, and how long it delays the reply. The device's last turn
@@ -251,10 +265,9 @@ impl LinkState {
             (self.policy.spacing.as_millis() as u8, self.get_cell(cell).pace.as_millis() as u16);
         let advice = GateAdvice {
             is_crowded: self.policy.is_crowded,
-            expects_slow_devices: self.expects_slow_devices,
+            expects_slow_devices: self.rate_survey.has_slow_devices,
             spacing_ms,
             pace_ms,
-            cost: clock.cost.get_cost(),
             turn,
             frame,
         };

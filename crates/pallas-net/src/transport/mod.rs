@@ -3,7 +3,6 @@
 mod burst;
 mod congestion;
 mod connection;
-mod cost_estimate;
 pub mod dial_slots;
 mod dispersion;
 mod endpoint;
@@ -14,6 +13,7 @@ mod liveness;
 mod peer_clock;
 mod queue_monitor;
 pub mod quic;
+mod rate_probe;
 mod refusal;
 mod router;
 mod service_time;

@@ -1,11 +1,10 @@
-//! What the timestamps of a device's packets show: its clock, each packet's delay, and the cost of its bytes.
+//! What the timestamps of a device's packets show: its clock, and each packet's delay.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use tokio::time::Instant;
 
-use super::cost_estimate::CostEstimate;
 use super::gate::DeviceTime;
 
 /// The period of a device's timestamps.
@@ -30,6 +29,12 @@ impl Sample {
     }
 }
 
+/// By how much a packet has taken longer than the quickest of the last few, and than the one that sets the clock.
+pub struct PacketDelay {
+    pub lateness: Duration,
+    pub total: Duration,
+}
+
 /// Relates a peer's timestamps to the arrival of its least delayed packets.
 pub struct PeerClock {
     origin: Instant,
@@ -37,38 +42,29 @@ pub struct PeerClock {
     shift_micros: Option<u64>,
     /// Newest first.
     samples: VecDeque<Sample>,
-    pub cost: CostEstimate,
 }
 
 impl PeerClock {
     pub fn new(origin: Instant) -> Self {
-        Self { origin, shift_micros: None, samples: VecDeque::new(), cost: CostEstimate::default() }
+        Self { origin, shift_micros: None, samples: VecDeque::new() }
     }
 
-    /// Returns by how much a packet of `byte_count` bytes has taken longer than the quickest recent one.
-    pub fn record_arrival(
-        &mut self,
-        now: Instant,
-        timestamp: Duration,
-        byte_count: usize,
-        is_exclusive: bool,
-    ) -> Duration {
+    pub fn record_arrival(&mut self, now: Instant, timestamp: Duration) -> PacketDelay {
         let elapsed_micros = (now - self.origin).as_micros() as u64;
         let offset = (elapsed_micros + 2 * CLOCK_PERIOD_MICROS - timestamp.as_micros() as u64) % CLOCK_PERIOD_MICROS;
         let shift = *self.shift_micros.get_or_insert(CLOCK_PERIOD_MICROS * 3 / 2 - offset);
         let offset = Duration::from_micros((offset + shift) % CLOCK_PERIOD_MICROS);
         let sample = Sample { arrival_time: now, offset };
-        let min_offset = self.find_min_offset(LATENESS_SAMPLE_COUNT, now).unwrap_or(offset);
-        self.cost.record_packet(now, offset, byte_count, is_exclusive);
+        let [lateness, total] = [LATENESS_SAMPLE_COUNT, CLOCK_SAMPLE_COUNT]
+            .map(|sample_count| offset.saturating_sub(self.find_min_offset(sample_count, now).unwrap_or(offset)));
         self.samples.truncate(CLOCK_SAMPLE_COUNT - 1);
         self.samples.push_front(sample);
-        offset.saturating_sub(min_offset)
+        PacketDelay { lateness, total }
     }
 
-    /// Discards all but the newest sample of the clock, and the cost of a fast device.
+    /// Discards all but the newest sample of the clock.
     pub fn forget_history(&mut self) {
         self.samples.truncate(1);
-        self.cost.distrust_fast_cost();
     }
 
     fn find_min_offset(&self, sample_count: usize, now: Instant) -> Option<Duration> {

@@ -5,7 +5,6 @@
 
 use std::time::Duration;
 
-use pallas_wire::airtime::ByteCost;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
@@ -23,14 +22,12 @@ pub struct SlotRequest {
     pub airtime_micros: u16,
     /// The number of earlier requests that have led to no usable slot.
     pub failure_count: u8,
-    /// What the device has last been told of its cost, perhaps on an earlier connection.
-    pub cost: Option<ByteCost>,
 }
 
 impl SlotRequest {
-    pub fn new(clock_ms: u16, airtime: Duration, cost: Option<ByteCost>) -> Self {
+    pub fn new(clock_ms: u16, airtime: Duration) -> Self {
         let airtime_micros = airtime.as_micros().try_into().unwrap_or(u16::MAX);
-        Self { sent_at: clock_ms.to_le_bytes(), airtime_micros, failure_count: 0, cost }
+        Self { sent_at: clock_ms.to_le_bytes(), airtime_micros, failure_count: 0 }
     }
 
     pub fn get_airtime(self) -> Duration {

@@ -1,8 +1,10 @@
 //! The server's plan of the time between the windows of one cell. journal/link-slots.md has the measurements.
 //!
-//! That time starts with the server's long packets. Its short ones follow, beside the slots of the devices.
+//! The server's packets come first and last, and fill the guards of the slots between. A radio that still repeats a
+//! packet of the window or of a slot then meets only the access point, which it hears.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use pallas_wire::airtime::Frame;
@@ -10,19 +12,33 @@ use pallas_wire::time::Instant;
 
 /// Radios repeat the last packets of a window for this long.
 const WINDOW_GUARD: Duration = Duration::from_millis(4);
-/// The server's long packets always have the first time, which fits one at 1 Mbit/s, and the second without slots.
-const MIN_DOWNLINK_PERIOD: Duration = Duration::from_millis(12);
-const MAX_DOWNLINK_PERIOD: Duration = Duration::from_millis(30);
+/// The shares of a frame in service that the server's packets always have, before the slots and after them.
+const FIRST_DOWNLINK_SHARE: f64 = 0.12;
+const LAST_DOWNLINK_SHARE: f64 = 0.08;
+/// Slots leave the server this multiple of its mean airtime in a frame, but they always have the share.
+const DOWNLINK_MARGIN_FACTOR: f64 = 1.2;
+const MIN_SLOT_SHARE: f64 = 0.12;
+const DOWNLINK_AVERAGING_COUNT: u32 = 8;
+/// The server's packets avoid a slot for this long after its airtime, in case it starts late.
+const SLOT_MARGIN: Duration = Duration::from_millis(1);
 /// The pause after a slot. That of a slow device also fits a repetition, because two long packets that meet destroy
 /// each other seven times, and then the following slots.
 const MIN_SLOT_GUARD: Duration = Duration::from_micros(2_500);
 const MAX_REPETITION_AIRTIME: Duration = Duration::from_millis(10);
 /// Leaves the rest of a restore's frame to turns.
 const MAX_SLOT_PERIOD: Duration = Duration::from_millis(120);
-/// Once slots queue up, one of this many frames is kept for urgent ones and for the server's packets.
+/// Once slots queue up, one of this many frames is kept for urgent ones.
 const RESERVED_FRAME_INTERVAL: u128 = 4;
 /// Bounds the calendar. A device that gets no slot asks again.
-pub const MAX_SLOT_DELAY: Duration = Duration::from_secs(8);
+pub const MAX_SLOT_DELAY: Duration = Duration::from_secs(4);
+const MAX_COLLAPSING_DELAY: Duration = Duration::from_secs(1);
+
+/// A window that takes less than this fraction of its frame has no space for replies, which get slots behind it.
+const RESTORE_PERIOD_MULTIPLE: u32 = 4;
+
+pub fn is_restore_frame(frame: Frame) -> bool {
+    frame.window * RESTORE_PERIOD_MULTIPLE < frame.period
+}
 
 #[derive(Clone, Copy, Debug)]
 pub struct SlotDemand {
@@ -33,70 +49,93 @@ pub struct SlotDemand {
     pub max_delay: Duration,
 }
 
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Debug, Default)]
 struct FramePlan {
-    downlink_end: Instant,
-    slots_start: Option<Instant>,
+    /// When the devices transmit if nothing is repeated, in order.
+    slots: Vec<Range<Instant>>,
+    /// Includes the last guard.
     slots_end: Instant,
+    downlink_airtime: Duration,
 }
 
-/// By the start of each window.
 #[derive(Debug, Default)]
-pub struct SlotCalendar(BTreeMap<Instant, FramePlan>);
+pub struct SlotCalendar {
+    /// By the start of each window.
+    plans: BTreeMap<Instant, FramePlan>,
+    /// When the access point will have sent the server's packets.
+    downlink_end: Instant,
+    mean_downlink_airtime: Duration,
+    /// Whether the server's packets have filled the last frame.
+    pub is_downlink_full: bool,
+    /// Slots would then fail, and their repetitions would sustain the collapse. Each frame gets only one.
+    pub is_collapsing: bool,
+}
 
 impl SlotCalendar {
     pub fn remove_past_frames(&mut self, frame: Frame, now: Instant) {
-        while self.0.first_key_value().is_some_and(|(&start, _)| start + frame.period <= now) {
-            self.0.pop_first();
+        while let Some(entry) = self.plans.first_entry().filter(|entry| *entry.key() + frame.period <= now) {
+            self.is_downlink_full = self.downlink_end + WINDOW_GUARD > *entry.key() + frame.period;
+            let sum = self.mean_downlink_airtime * (DOWNLINK_AVERAGING_COUNT - 1) + entry.remove().downlink_airtime;
+            self.mean_downlink_airtime = sum / DOWNLINK_AVERAGING_COUNT;
         }
     }
 
     /// Returns when the slots end that follow the window of `time`.
     pub fn get_slots_end(&self, frame: Frame, time: Instant) -> Instant {
         let window_start = frame.find_window_start(time);
-        self.0.get(&window_start).map_or(window_start, |plan| plan.slots_end).max(window_start + frame.window)
+        self.plans.get(&window_start).map_or(window_start, |plan| plan.slots_end).max(window_start + frame.window)
     }
 
     /// Extends the first window after `earliest_time` by `airtime`, for short packets. Returns the start of that time.
     pub fn extend_window(&mut self, frame: Frame, earliest_time: Instant, airtime: Duration) -> Instant {
         let window_start = frame.find_window_start(earliest_time) + frame.period;
         let start = self.get_slots_end(frame, window_start);
-        self.0.entry(window_start).or_default().slots_end = (start + airtime).min(window_start + frame.period);
+        self.plans.entry(window_start).or_default().slots_end = (start + airtime).min(window_start + frame.period);
         start
     }
 
-    /// Returns from when the server may send a short packet in the frame of `time`. Stations defer to the access point
-    /// and then start together, so its packets avoid the window.
-    pub fn find_downlink_time(&self, frame: Frame, time: Instant) -> Instant {
-        let window_start = frame.find_window_start(time + WINDOW_GUARD);
-        let start = window_start + frame.window + WINDOW_GUARD;
-        self.0.get(&window_start).map_or(start, |plan| plan.downlink_end.clamp(start, start + MIN_DOWNLINK_PERIOD))
+    /// Returns when the server may send a packet of `airtime`, from `time` on. Stations defer to the access point and
+    /// then start together, so its packets avoid the window. They would delay the packet of a slot into the next slot.
+    /// The packet may leave while the access point has up to `max_queue` to send before it.
+    pub fn find_downlink_time(&self, frame: Frame, time: Instant, airtime: Duration, max_queue: Duration) -> Instant {
+        let mut start = time.max(self.downlink_end);
+        loop {
+            let window_start = frame.find_window_start(start + airtime);
+            start = start.max(window_start + frame.window + WINDOW_GUARD);
+            let mut slots = self.plans.get(&window_start).into_iter().flat_map(|plan| &plan.slots);
+            match slots.find(|slot| start + airtime > slot.start && start < slot.end) {
+                Some(slot) => start = slot.end,
+                None if start > self.downlink_end => return start,
+                None => return time.max(Instant(start.0.saturating_sub(max_queue))),
+            }
+        }
     }
 
-    /// Returns when the server may send long packets of `airtime`. They would delay the packet of a slot into the next
-    /// slot, so they come first.
-    pub fn allocate_downlink(&mut self, frame: Frame, now: Instant, airtime: Duration) -> Instant {
-        let mut window_start = frame.find_window_start(now);
-        loop {
-            let (plan, first_start) =
-                (self.0.entry(window_start).or_default(), window_start + frame.window + WINDOW_GUARD);
-            let start = first_start.max(plan.downlink_end);
-            let fits = match plan.slots_start {
-                Some(slots_start) => start + airtime <= slots_start,
-                None => start == first_start || start + airtime <= first_start + MAX_DOWNLINK_PERIOD,
-            };
-            if fits && now <= first_start {
-                plan.downlink_end = start + airtime;
-                return start;
-            }
-            window_start = window_start + frame.period;
+    pub fn record_downlink(&mut self, frame: Frame, now: Instant, airtime: Duration) {
+        self.downlink_end = self.downlink_end.max(now) + airtime;
+        self.plans.entry(frame.find_window_start(now)).or_default().downlink_airtime += airtime;
+    }
+
+    /// Returns when the slots of a frame may start, counted from the start of its window, and their most airtime.
+    fn get_slot_limits(&self, frame: Frame) -> (Range<Duration>, Duration) {
+        let guard_end = frame.window + WINDOW_GUARD;
+        if is_restore_frame(frame) {
+            return (guard_end..guard_end + MAX_SLOT_PERIOD, MAX_SLOT_PERIOD);
         }
+        let downlink_airtime = self.mean_downlink_airtime.mul_f64(DOWNLINK_MARGIN_FACTOR);
+        let airtime = (frame.period - guard_end).saturating_sub(downlink_airtime);
+        (
+            guard_end + frame.period.mul_f64(FIRST_DOWNLINK_SHARE)..frame.period.mul_f64(1.0 - LAST_DOWNLINK_SHARE),
+            airtime.max(frame.period.mul_f64(MIN_SLOT_SHARE)) * u32::from(!self.is_collapsing),
+        )
     }
 
     /// Returns the start of a slot from `earliest_time` on, unless the calendar is full.
     pub fn allocate_slot(&mut self, frame: Frame, earliest_time: Instant, demand: SlotDemand) -> Option<Instant> {
         let SlotDemand { airtime, is_slow, is_urgent, max_delay } = demand;
         let guard = if is_slow { MIN_SLOT_GUARD + airtime.min(MAX_REPETITION_AIRTIME) } else { MIN_SLOT_GUARD };
+        let (offsets, max_airtime) = self.get_slot_limits(frame);
+        let max_delay = if self.is_collapsing { max_delay.min(MAX_COLLAPSING_DELAY) } else { max_delay };
         let first_window = frame.find_window_start(earliest_time);
         let is_reserved = |start: Instant| {
             start > first_window + frame.period
@@ -105,12 +144,14 @@ impl SlotCalendar {
         let window_starts = (0..).map(|index| first_window + frame.period * index);
         let window_starts = window_starts.take_while(|&start| start < earliest_time + max_delay);
         window_starts.filter(|&start| is_urgent || !is_reserved(start)).find_map(|window_start| {
-            let (plan, frame_end) = (self.0.entry(window_start).or_default(), window_start + frame.period);
-            let first_start = window_start + frame.window + WINDOW_GUARD + MIN_DOWNLINK_PERIOD;
-            let start = first_start.max(plan.slots_end).max(plan.downlink_end).max(earliest_time);
+            let (plan, frame_end) = (self.plans.entry(window_start).or_default(), window_start + frame.period);
+            let first_start = window_start + offsets.start;
+            let start = first_start.max(plan.slots_end).max(earliest_time);
             let end = start + airtime + guard;
-            (start == first_start || end <= frame_end.min(first_start + MAX_SLOT_PERIOD)).then(|| {
-                plan.slots_start.get_or_insert(start);
+            let used_airtime: Duration = plan.slots.iter().map(|slot| slot.end - slot.start).sum();
+            let fits = start + airtime <= window_start + offsets.end && used_airtime + airtime <= max_airtime;
+            (start == first_start || fits).then(|| {
+                plan.slots.push(start..start + airtime + SLOT_MARGIN);
                 plan.slots_end = end.min(frame_end);
                 start
             })
@@ -127,16 +168,17 @@ mod tests {
         SlotDemand { airtime: Duration::from_millis(5), is_slow: true, is_urgent: false, max_delay: MAX_SLOT_DELAY };
 
     #[test]
-    fn slots_and_long_downlink_packets_avoid_each_other_and_the_windows() {
+    fn slots_and_downlink_packets_avoid_each_other_and_the_windows() {
         let (mut calendar, now) = (SlotCalendar::default(), Instant(Duration::from_millis(1_020)));
-        let mut periods = Vec::from_iter((0..60).map(|index| {
-            let airtime = Duration::from_millis(1 + index % 11);
-            let start = match index % 3 {
-                0 => calendar.allocate_downlink(FRAME, now, airtime),
-                _ => calendar.allocate_slot(FRAME, now, SlotDemand { airtime, ..DEMAND }).unwrap(),
-            };
+        let airtimes = (0..40).map(|index| Duration::from_millis(1 + index % 11));
+        let mut periods = Vec::from_iter(airtimes.clone().map(|airtime| {
+            let start = calendar.allocate_slot(FRAME, now, SlotDemand { airtime, ..DEMAND }).unwrap();
             (start, start + airtime)
         }));
+        for airtime in airtimes {
+            calendar.record_downlink(FRAME, calendar.find_downlink_time(FRAME, now, airtime, Duration::ZERO), airtime);
+            periods.push((Instant(calendar.downlink_end.0 - airtime), calendar.downlink_end));
+        }
         periods.sort();
         assert!(periods.windows(2).all(|pair| pair[0].1 <= pair[1].0), "{periods:?}");
         for (start, end) in periods {

@@ -109,6 +109,7 @@ impl Leadership {
     pub fn on_tick(&mut self, context: &mut Context) {
         context.archive.set_outdated_servers(self.list_outdated_servers(context));
         let now = context.now;
+        self.roster.answer_delay = context.link.get_answer_delay(now);
         self.roster.expire_pings(context);
         self.check_restore_blocked(context);
         self.record_progress(context);
@@ -139,6 +140,10 @@ impl Leadership {
         self.update_member_level(context);
         self.nominate_members(context);
         self.update_site_state(context);
+    }
+
+    pub fn record_packet(&mut self, now: Instant, connection: ConnectionId) {
+        self.roster.record_packet(now, connection);
     }
 
     pub fn is_restore_blocked(&self) -> bool {
@@ -239,7 +244,7 @@ impl Leadership {
             self.ensemble_available_at = context.now;
         }
         if let Some(replicator) = &self.replicator
-            && replicator.rounds().get_stall_duration(context.now) >= ROUND_STALL_TIMEOUT
+            && replicator.rounds().get_stall_duration(context.now) >= ROUND_STALL_TIMEOUT + self.roster.answer_delay / 2
             && self.notices.current().state != SiteState::NoQuorum
         {
             self.roster.ping_members(context, &replicator.extent().ensemble.members);

@@ -22,10 +22,16 @@ const MAX_VERDICT_LIFETIME: Duration = Duration::from_hours(2);
 const LIFETIME_GROWTH_FACTOR: u32 = 8;
 /// A trial keeps the pace, but has no frames.
 const TRIAL_DURATION: Duration = Duration::from_secs(30);
-/// A verdict that ends within this time is renewed without a trial if a site with slow devices has this excess loss.
-const RENEWAL_LEAD: Duration = Duration::from_secs(1);
-const MIN_CONTENDED_LOSS: f64 = 0.025;
-const LOSS_AVERAGING_COUNT: f64 = 50.0;
+/// Stations that hear each other lose packets only after long waits, and noise delays none. So the evidence is
+/// conclusive once this many packets are lost beside late ones, beyond the queued ones and this further share.
+const CONCLUSIVE_LOSS_COUNT: f64 = 25.0;
+const CONCLUSIVE_LOSS_TOLERANCE: f64 = 0.1;
+const LOSSES_PER_LATE_PACKET: u64 = 2;
+/// The onset of an overload can yield some such evidence, so only this many times as much gives a long lifetime.
+const LASTING_EVIDENCE_COUNT: u32 = 5;
+/// The least lifetime of such a verdict, and of one that the last server has made.
+const CONCLUSIVE_VERDICT_LIFETIME: Duration = Duration::from_mins(10);
+const HINTED_VERDICT_LIFETIME: Duration = Duration::from_mins(2);
 /// Many stations that hear each other lose packets too, in an overload that a pace ends within the first time. So a
 /// crowded site starts with a trial, and gets frames if the evidence recurs before the second.
 const OVERLOAD_DURATION: Duration = Duration::from_secs(4);
@@ -63,7 +69,8 @@ struct CellContention {
     excess_loss_count: f64,
     /// The start of the current adaptation, and the packets since.
     adaptation: (Instant, PacketCounts),
-    smoothed_excess_loss: f64,
+    /// The same for conclusive evidence.
+    conclusive_loss_count: f64,
 }
 
 impl CellContention {
@@ -74,13 +81,14 @@ impl CellContention {
         if now - start_time >= ADAPTATION_INTERVAL && counts.total >= MIN_ADAPTATION_PACKET_COUNT {
             self.adaptation = (now, PacketCounts::default());
             let late_share = (counts.late + counts.lost) as f64 / counts.total as f64 - burst_loss;
-            let excess_loss = counts.lost as f64 / counts.total as f64 - burst_loss;
-            self.smoothed_excess_loss += (excess_loss - self.smoothed_excess_loss) / LOSS_AVERAGING_COUNT;
+            let explained_count = counts.queued as f64 + counts.total as f64 * CONCLUSIVE_LOSS_TOLERANCE;
+            let lost_count = counts.lost.min(LOSSES_PER_LATE_PACKET * counts.late) as f64;
+            self.conclusive_loss_count = (self.conclusive_loss_count + lost_count - explained_count).max(0.0);
             let gain = GAIN / self.pace.div_duration_f64(FULL_GAIN_PACE).max(1.0).sqrt();
             let pace = self.pace.mul_f64((gain * (late_share - TARGET_LATE_SHARE)).exp());
             let max_pace = FULL_GAIN_PACE.max(MAX_PACE_PER_DEVICE * site.cell_device_count as u32);
             self.pace = if site.is_restoring { RESTORING_PACE } else { pace }.clamp(MIN_PACE, max_pace);
-            tracing::trace!(late_share, pace = ?self.pace, "adapted the pace of requests");
+            tracing::trace!(?now, ?counts, burst_loss, pace = ?self.pace, "adapted the pace of requests");
         }
     }
 }
@@ -91,17 +99,14 @@ pub(super) struct Contention {
     /// When the verdict ends, and its trial starts.
     hidden_until: Option<Instant>,
     verdict_lifetime: Duration,
+    /// How often the evidence has been conclusive since the pace has started.
+    conclusive_count: u32,
     cells: BTreeMap<CellId, CellContention>,
 }
 
 impl Contention {
     pub fn has_hidden_stations(&self, now: Instant) -> bool {
         self.hidden_until.is_some_and(|time| now < time)
-    }
-
-    /// Returns whether the last verdict has followed no failed trial.
-    pub fn is_first_verdict(&self) -> bool {
-        self.verdict_lifetime == MIN_VERDICT_LIFETIME
     }
 
     pub fn is_pacing(&self, now: Instant) -> bool {
@@ -113,15 +118,10 @@ impl Contention {
         self.cells.get(&cell).filter(|_| self.is_pacing(now)).map_or(Duration::ZERO, |cell| cell.pace)
     }
 
-    pub fn record_load(
-        &mut self,
-        now: Instant,
-        load: &LinkLoad,
-        site: SiteShape,
-        has_slow_devices: impl FnOnce() -> bool,
-    ) {
-        let is_hidden = self.has_hidden_stations(now);
-        let mut has_evidence = self.hidden_until.is_none() && load.hidden_hint_count >= MIN_HINT_COUNT;
+    pub fn record_load(&mut self, now: Instant, load: &LinkLoad, site: SiteShape) {
+        let (is_hidden, was_pacing) = (self.has_hidden_stations(now), self.is_pacing(now));
+        let is_hinted = self.hidden_until.is_none() && load.hidden_hint_count >= MIN_HINT_COUNT;
+        let (mut has_evidence, mut is_conclusive) = (is_hinted, false);
         self.cells.retain(|_, cell| now - cell.adaptation.0 < CELL_LIFETIME);
         for &(cell, counts) in &load.packet_counts {
             let cell = self.cells.entry(cell).or_insert_with(|| CellContention {
@@ -132,17 +132,15 @@ impl Contention {
             let tolerated_count = counts.total as f64 * (load.burst_loss.max(MIN_USUAL_LOSS) + LOSS_TOLERANCE);
             cell.excess_loss_count = (cell.excess_loss_count + counts.lost as f64 - tolerated_count).max(0.0);
             cell.adapt_pace(now, counts, load.burst_loss, site);
-            if cell.excess_loss_count >= DETECTION_LOSS_COUNT {
+            if cell.excess_loss_count >= DETECTION_LOSS_COUNT || cell.conclusive_loss_count >= CONCLUSIVE_LOSS_COUNT {
+                if cell.conclusive_loss_count >= CONCLUSIVE_LOSS_COUNT {
+                    (is_conclusive, cell.conclusive_loss_count) = (true, 0.0);
+                }
                 (has_evidence, cell.excess_loss_count) = (true, 0.0);
                 cell.pace = if is_hidden { cell.pace } else { cell.pace.max(INITIAL_PACE) };
             }
         }
-        if has_evidence
-            && !is_hidden
-            && site.is_crowded
-            && !site.is_restoring
-            && load.hidden_hint_count < MIN_HINT_COUNT
-        {
+        if has_evidence && !is_hidden && !is_hinted && !is_conclusive && site.is_crowded && !site.is_restoring {
             has_evidence = self
                 .hidden_until
                 .is_some_and(|time| (time + OVERLOAD_DURATION..time + SUSPICION_LIFETIME).contains(&now));
@@ -159,10 +157,13 @@ impl Contention {
                 if has_trial_failed { self.verdict_lifetime * LIFETIME_GROWTH_FACTOR } else { Duration::ZERO };
             self.verdict_lifetime = lifetime.clamp(MIN_VERDICT_LIFETIME, MAX_VERDICT_LIFETIME);
         }
-        // The long packets of slow devices would make a contended cell collapse within any trial.
-        let is_ending = is_hidden && !self.has_hidden_stations(now + RENEWAL_LEAD);
-        let is_contended = || self.cells.values().any(|cell| cell.smoothed_excess_loss > MIN_CONTENDED_LOSS);
-        if has_evidence || (is_hidden && site.is_restoring) || (is_ending && is_contended() && has_slow_devices()) {
+        self.conclusive_count = if was_pacing { self.conclusive_count } else { 0 } + u32::from(is_conclusive);
+        if is_conclusive && self.conclusive_count >= LASTING_EVIDENCE_COUNT {
+            self.verdict_lifetime = self.verdict_lifetime.max(CONCLUSIVE_VERDICT_LIFETIME);
+        } else if is_hinted {
+            self.verdict_lifetime = HINTED_VERDICT_LIFETIME;
+        }
+        if has_evidence || (is_hidden && site.is_restoring) {
             self.hidden_until = Some(now + self.verdict_lifetime);
         }
     }
@@ -176,19 +177,14 @@ mod tests {
 
     const CELLS: [CellId; 2] = [CellId::Frequency(2412), CellId::Frequency(2437)];
     const SITE: SiteShape = SiteShape { cell_device_count: 400, is_crowded: false, is_restoring: false };
-    const CLEAN: PacketCounts = PacketCounts { total: 100, lost: 2, late: 0 };
-    const COLLAPSING: PacketCounts = PacketCounts { total: 100, lost: 30, late: 40 };
+    const CLEAN: PacketCounts = PacketCounts { total: 100, lost: 2, late: 0, queued: 0 };
+    const COLLAPSING: PacketCounts = PacketCounts { total: 100, lost: 30, late: 40, queued: 30 };
 
     /// Reports `counts` for the two cells every 100 ms during `seconds`, and returns the end of that time.
-    fn record_seconds(
-        contention: &mut Contention,
-        seconds: Range<u64>,
-        counts: [PacketCounts; 2],
-        has_slow_devices: bool,
-    ) -> Instant {
+    fn record_seconds(contention: &mut Contention, seconds: Range<u64>, counts: [PacketCounts; 2]) -> Instant {
         let load = LinkLoad { packet_counts: Vec::from_iter(CELLS.into_iter().zip(counts)), ..LinkLoad::default() };
         for tick in seconds.start * 10..seconds.end * 10 {
-            contention.record_load(Instant(Duration::from_millis(100 * tick)), &load, SITE, || has_slow_devices);
+            contention.record_load(Instant(Duration::from_millis(100 * tick)), &load, SITE);
         }
         Instant(Duration::from_secs(seconds.end))
     }
@@ -196,20 +192,20 @@ mod tests {
     #[test]
     fn only_the_contended_cell_gets_a_long_pace() {
         let mut contention = Contention::default();
-        let now = record_seconds(&mut contention, 0..5, [COLLAPSING, CLEAN], false);
+        let now = record_seconds(&mut contention, 0..5, [COLLAPSING, CLEAN]);
         assert_eq!(CELLS.map(|cell| contention.get_pace(now, cell)), [Duration::from_millis(1_600), MIN_PACE]);
     }
 
     #[test]
     fn a_verdict_ends_in_a_paced_trial_and_lasts_longer_if_that_fails() {
         let mut contention = Contention::default();
-        record_seconds(&mut contention, 0..1, [COLLAPSING, CLEAN], false);
-        let now = record_seconds(&mut contention, 1..20, [CLEAN; 2], false);
+        record_seconds(&mut contention, 0..1, [COLLAPSING, CLEAN]);
+        let now = record_seconds(&mut contention, 1..20, [CLEAN; 2]);
         assert_eq!((contention.has_hidden_stations(now), contention.is_pacing(now)), (false, true));
 
-        let now = record_seconds(&mut contention, 20..21, [COLLAPSING, CLEAN], false);
+        let now = record_seconds(&mut contention, 20..21, [COLLAPSING, CLEAN]);
         assert!(contention.has_hidden_stations(now + 4 * MIN_VERDICT_LIFETIME));
-        let now = record_seconds(&mut contention, 21..200, [CLEAN; 2], false);
+        let now = record_seconds(&mut contention, 21..200, [CLEAN; 2]);
         assert!(!contention.is_pacing(now));
     }
 
@@ -219,7 +215,7 @@ mod tests {
         let states = [2, 6].map(|seconds| {
             let (mut contention, now) = (Contention::default(), Instant(Duration::from_secs(seconds)));
             for time in (0..seconds * 10).map(|tick| Instant(Duration::from_millis(100 * tick))) {
-                contention.record_load(time, &load, SiteShape { is_crowded: true, ..SITE }, || false);
+                contention.record_load(time, &load, SiteShape { is_crowded: true, ..SITE });
             }
             (contention.is_pacing(now), contention.has_hidden_stations(now))
         });
@@ -227,10 +223,16 @@ mod tests {
     }
 
     #[test]
-    fn a_contended_site_with_slow_devices_has_no_trial() {
-        let mut contention = Contention::default();
-        record_seconds(&mut contention, 0..1, [COLLAPSING, CLEAN], true);
-        let now = record_seconds(&mut contention, 1..200, [PacketCounts { lost: 5, ..CLEAN }, CLEAN], true);
-        assert!(contention.has_hidden_stations(now));
+    fn only_losses_beside_late_packets_and_without_a_queue_give_frames_at_once_and_for_long() {
+        let unqueued = PacketCounts { queued: 10, ..COLLAPSING };
+        let verdicts = [unqueued, COLLAPSING, PacketCounts { late: 0, queued: 0, ..COLLAPSING }].map(|counts| {
+            let mut contention = Contention::default();
+            let load = LinkLoad { packet_counts: vec![(CELLS[0], counts)], ..LinkLoad::default() };
+            for time in (0..30).map(|tick| Instant(Duration::from_millis(100 * tick))) {
+                contention.record_load(time, &load, SiteShape { is_crowded: true, ..SITE });
+            }
+            contention.has_hidden_stations(Instant(CONCLUSIVE_VERDICT_LIFETIME))
+        });
+        assert_eq!(verdicts, [true, false, false]);
     }
 }

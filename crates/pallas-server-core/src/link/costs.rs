@@ -11,6 +11,8 @@ use rustc_hash::FxHashMap;
 const SLOW_COST_RATIO: f64 = 3.0;
 /// A sample that differs from the estimate by more than this factor is an outlier.
 pub(super) const OUTLIER_RATIO: f64 = 3.0;
+/// The same for the cost that a slow device reports.
+const REPORT_TOLERANCE: f64 = 2.0;
 /// Once this many devices in a row have become slow, the whole site has changed, as when an access point fails.
 const RESET_SLOWDOWN_COUNT: u32 = 3;
 /// A fast device whose messages all arrive with pauses may have become slow.
@@ -85,6 +87,9 @@ impl Estimate {
 
 pub struct LinkCosts {
     estimates: FxHashMap<HolderId, Estimate>,
+    /// What each device has last reported of a rate probe.
+    reports: FxHashMap<HolderId, ByteCost>,
+    slow_report_count: usize,
     base_cost: ByteCost,
     /// The base cost before all estimates were discarded.
     previous_base_cost: Option<ByteCost>,
@@ -101,6 +106,8 @@ impl Default for LinkCosts {
     fn default() -> Self {
         Self {
             estimates: FxHashMap::default(),
+            reports: FxHashMap::default(),
+            slow_report_count: 0,
             base_cost: ByteCost::MIN,
             previous_base_cost: None,
             first_probe_airtime: Duration::from_millis(2),
@@ -138,6 +145,8 @@ impl LinkCosts {
             *self = Self {
                 first_probe_airtime: sample.cost.get_airtime(SHORT_SAMPLE_BYTES),
                 previous_base_cost: Some(self.get_untried_cost()),
+                reports: std::mem::take(&mut self.reports),
+                slow_report_count: self.slow_report_count,
                 ..Self::default()
             };
             return true;
@@ -153,8 +162,23 @@ impl LinkCosts {
         false
     }
 
-    pub(super) fn forget_fast_costs(&mut self) {
-        self.estimates.retain(|_, estimate| estimate.cost.get_ratio(self.base_cost) > SLOW_COST_RATIO);
+    /// A new `report` replaces an estimate that it contradicts. That of a fast device says only that it is not slow.
+    pub fn record_report(&mut self, now: Instant, holder: HolderId, report: ByteCost) {
+        let previous = self.reports.insert(holder, report);
+        self.slow_report_count += usize::from(report.is_slow());
+        self.slow_report_count -= usize::from(previous.is_some_and(ByteCost::is_slow));
+        let cost = if report.is_slow() { report } else { self.base_cost.min(ByteCost::MIN_SLOW) };
+        let is_contradicted = |estimate: &Estimate| match report.is_slow() {
+            true => cost.max(estimate.cost).get_ratio(cost.min(estimate.cost)) > REPORT_TOLERANCE,
+            false => estimate.cost.is_slow(),
+        };
+        if self.estimates.get(&holder).is_none_or(|estimate| previous != Some(report) && is_contradicted(estimate)) {
+            self.estimates.insert(holder, Estimate::new(now, cost, Evidence::ShortSample));
+        }
+    }
+
+    pub fn has_slow_reports(&self) -> bool {
+        self.slow_report_count > 0
     }
 
     /// Takes the cost that an earlier server measured, unless this one has its own estimate.

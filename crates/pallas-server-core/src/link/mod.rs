@@ -40,6 +40,8 @@ const SERVING_PACKET_SPACING: Duration = Duration::from_millis(24);
 const MAX_SPARE_QUEUE_DELAY: Duration = Duration::from_millis(30);
 /// The same for the pace of hidden stations.
 const MAX_SPARE_PACE: Duration = Duration::from_millis(100);
+/// Among hidden stations, an answer rarely needs more attempts.
+const ANSWER_ATTEMPT_COUNT: u32 = 4;
 /// The channel access of a message, and that of its acknowledgement.
 pub(crate) const MESSAGE_ACCESS_AIRTIME: Duration = Duration::from_micros(400);
 
@@ -124,28 +126,31 @@ impl Link {
         self.contention.has_hidden_stations(now)
     }
 
+    /// Returns how much longer than usual a device may take to answer, because it waits for windows and for its pace.
+    pub fn get_answer_delay(&self, now: Instant) -> Duration {
+        let paces = self.scheduler.get_cells().iter_cells().map(|cell| self.contention.get_pace(now, cell));
+        let period = self.scheduler.get_reserved_frame().map_or(Duration::ZERO, |frame| frame.period);
+        (period + paces.max().unwrap_or_default()) * ANSWER_ATTEMPT_COUNT
+    }
+
     pub fn record_load(&mut self, now: Instant, load: LinkLoad) {
         let scheduler = &mut self.scheduler;
         (scheduler.waiting_handshake_count, scheduler.slot_ends) = (load.waiting_handshake_count, load.slot_ends);
         scheduler.record_queue_delay(now, load.queue_delay);
-        let had_hidden_stations = self.contention.has_hidden_stations(now);
         let site = SiteShape {
             cell_device_count: scheduler.count_devices() / scheduler.get_cells().count_cells(),
             is_crowded: scheduler.count_devices() >= MIN_CROWDED_DEVICES,
             is_restoring: scheduler.is_restoring,
         };
-        self.contention.record_load(now, &load, site, || self.costs.has_slow_devices());
+        self.contention.record_load(now, &load, site);
         scheduler.set_hidden_stations(self.contention.has_hidden_stations(now));
         let is_paced =
             scheduler.get_cells().iter_cells().any(|cell| self.contention.get_pace(now, cell) > MAX_SPARE_PACE);
-        scheduler.shares.record_congestion(now, load.queue_delay > MAX_SPARE_QUEUE_DELAY || is_paced);
-        let has_frames = scheduler.get_service_frame().is_some();
-        scheduler.shares.has_scarce_slots = has_frames && self.costs.has_slow_devices();
-        // Hidden stations may have appeared because phones have moved away from the access point.
-        if has_frames && !had_hidden_stations && self.contention.is_first_verdict() {
-            self.costs.forget_fast_costs();
-            scheduler.forget_rates();
-        }
+        scheduler
+            .shares
+            .record_congestion(now, load.queue_delay > MAX_SPARE_QUEUE_DELAY || is_paced || load.is_downlink_full);
+        scheduler.has_slow_devices = self.costs.has_slow_reports();
+        scheduler.shares.has_scarce_slots = scheduler.get_service_frame().is_some() && scheduler.has_slow_devices;
     }
 
     /// Tells the transport the cell of `holder`, unless that is its `known_cell`.

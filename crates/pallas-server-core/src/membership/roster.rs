@@ -56,6 +56,8 @@ struct Contact {
     /// The connection for requests. A member has one for each address of the server, and more if it was cloned.
     connection: ConnectionId,
     last_heard_at: Instant,
+    /// When a packet has last arrived that completed no message.
+    last_packet_at: Instant,
     next_heartbeat_at: Instant,
     /// Any message ends it.
     ping: Option<Ping>,
@@ -78,6 +80,8 @@ pub struct Roster {
     pub has_quorum: bool,
     /// Whether its heartbeats invite other candidates, whose disks may have what the devices lack (rule S2).
     pub is_restore_blocked: bool,
+    /// What a contended link adds to the timeout of each ping.
+    pub answer_delay: Duration,
     smoothed_round_trip: Duration,
     /// Members that have come online, and need their outstanding requests again.
     arrivals: Vec<Member>,
@@ -95,6 +99,7 @@ impl Roster {
             session_probes: BTreeMap::new(),
             has_quorum: true,
             is_restore_blocked: false,
+            answer_delay: Duration::ZERO,
             smoothed_round_trip: Duration::ZERO,
             arrivals: Vec::new(),
             queued_heartbeats: VecDeque::new(),
@@ -128,7 +133,17 @@ impl Roster {
     }
 
     pub fn has_recent_contact(&self, now: Instant, member: &Member) -> bool {
-        self.contacts.get(member).is_some_and(|contact| now - contact.last_heard_at < QUORUM_CONTACT_TIMEOUT)
+        let contact_time = self.contacts.get(member).map(|contact| contact.last_heard_at.max(contact.last_packet_at));
+        contact_time.is_some_and(|time| now - time < QUORUM_CONTACT_TIMEOUT)
+    }
+
+    /// Records that the device of `connection` tries to send a message.
+    pub fn record_packet(&mut self, now: Instant, connection: ConnectionId) {
+        let contact = self.members.get(&connection).and_then(|member| self.contacts.get_mut(member));
+        contact
+            .filter(|contact| contact.connection == connection)
+            .into_iter()
+            .for_each(|contact| contact.last_packet_at = now);
     }
 
     pub fn list_online_members(&self) -> Vec<Member> {
@@ -233,6 +248,7 @@ impl Roster {
             name,
             connection,
             last_heard_at: now,
+            last_packet_at: now,
             next_heartbeat_at: now,
             ping: None,
             heartbeat_sent_at: None,
@@ -259,7 +275,7 @@ impl Roster {
                 has_few_members && contact.late_answer_at.is_some_and(|time| now - time < LATE_ANSWER_RETENTION);
             let get_deadline =
                 |ping: Ping| if is_late_member { ping.sent_at + LATE_MEMBER_TIMEOUT } else { ping.deadline };
-            if contact.is_online && contact.ping.is_some_and(|ping| get_deadline(ping) <= now) {
+            if contact.is_online && contact.ping.is_some_and(|ping| get_deadline(ping) + self.answer_delay <= now) {
                 contact.is_online = false;
                 context.set_offline(member);
                 // The archive has dropped its requests, and their responses may be what delays the answer.
@@ -281,9 +297,10 @@ impl Roster {
     }
 
     pub fn is_heartbeat_due(&self, now: Instant, member: &Member) -> bool {
-        let is_due =
-            |contact: &Contact| contact.is_online && contact.ping.is_none() && contact.next_heartbeat_at <= now;
-        self.contacts.get(member).is_some_and(is_due)
+        // A voter whose answers are delayed must not conclude that the server is gone (rule S2).
+        let may_send =
+            |contact: &Contact| contact.is_online && (contact.ping.is_none() || !self.answer_delay.is_zero());
+        self.contacts.get(member).is_some_and(|contact| may_send(contact) && contact.next_heartbeat_at <= now)
     }
 
     pub fn send_heartbeat_if_due(&mut self, context: &mut impl RosterContext, member: Member) {
@@ -299,16 +316,19 @@ impl Roster {
     }
 
     fn send_heartbeat(&mut self, context: &mut impl RosterContext, member: Member, timeout: Duration) {
+        let is_due = self.is_heartbeat_due(context.now(), &member);
         let Some(contact) = self.contacts.get_mut(&member).filter(|contact| contact.is_online) else { return };
         if let Some(ping) = &mut contact.ping {
             ping.deadline = ping.deadline.min(ping.sent_at.max(context.now()) + timeout);
-            return;
+            if !is_due {
+                return;
+            }
         }
         self.last_heartbeat_slot =
             self.last_heartbeat_slot.max(Instant(context.now().0.saturating_sub(HEARTBEAT_BURST)))
                 + self.heartbeat_spacing;
         let sent_at = self.last_heartbeat_slot.max(context.now());
-        contact.ping = Some(Ping { sent_at, deadline: sent_at + timeout });
+        contact.ping.get_or_insert(Ping { sent_at, deadline: sent_at + timeout });
         contact.heartbeat_sent_at.get_or_insert(sent_at);
         // All heartbeats fall due together, so that bulk transfers pause only once for them.
         let interval_count = context.now().0.div_duration_f64(HEARTBEAT_INTERVAL) as u32;

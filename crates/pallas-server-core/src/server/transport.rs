@@ -35,6 +35,9 @@ impl Server {
         if let Some(round_trip) = measured.recent_round_trip {
             self.context.presence.ensemble_ranking.record_round_trip(now, member, round_trip);
         }
+        if let Some(cost) = measured.reported_cost {
+            self.context.link.costs.record_report(now, holder, cost);
+        }
         if let Some(sample) = measured.cost_sample {
             self.record_link_cost(now, connection, sample);
         }
@@ -51,7 +54,8 @@ impl Server {
 
     /// The driver passes [`crate::Event::Timer`] afterwards, because the next turn may have become due.
     pub fn record_burst_progress(&mut self, now: Instant, connection: ConnectionId, progress: BurstProgress) {
-        if let Some(holder) = self.context.find_holder(connection) {
+        self.leadership.iter_mut().for_each(|leadership| leadership.record_packet(now, connection));
+        if let Some(holder) = self.context.find_holder(connection).filter(|_| progress.passed_bytes > 0) {
             self.context.link.scheduler.record_burst_progress(now, holder, progress);
         }
     }

@@ -99,7 +99,8 @@ impl Rounds {
         let (measured_at, queue_delay) = self.queue_delay.get_measurement();
         let measured = if now - measured_at < MEASUREMENT_LIFETIME { queue_delay } else { Duration::ZERO };
         let delay = measured.max(self.get_stall_duration(now).saturating_sub(MAX_USUAL_ROUND_TRIP));
-        delay.saturating_sub(self.frame.map_or(Duration::ZERO, |frame| frame.period))
+        // A lost packet delays its round by a further frame.
+        delay.saturating_sub(self.frame.map_or(Duration::ZERO, |frame| 2 * frame.period))
     }
 
     pub fn start_round(&mut self, now: Instant) {

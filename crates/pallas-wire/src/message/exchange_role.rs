@@ -16,13 +16,15 @@ pub struct ExchangeRole {
     pub is_unordered: bool,
     /// Whether a loss of the message leaves the whole link idle, so that it is worth sending twice.
     pub is_duplicated: bool,
+    /// Whether the message waits briefly for another one, with which it shares a packet.
+    pub is_deferrable: bool,
 }
 
 impl ExchangeRole {
-    pub const REQUEST: Self = Self { is_request: true, answered_count: 0, is_unordered: false, is_duplicated: false };
+    pub const REQUEST: Self = Self { is_request: true, ..Self::for_reply(0) };
 
     pub const fn for_reply(answered_count: usize) -> Self {
-        Self { is_request: false, answered_count, is_unordered: false, is_duplicated: false }
+        Self { is_request: false, answered_count, is_unordered: false, is_duplicated: false, is_deferrable: false }
     }
 
     /// Returns the role of two messages that travel as one.
@@ -32,6 +34,7 @@ impl ExchangeRole {
             answered_count: self.answered_count + other.answered_count,
             is_unordered: self.is_unordered && other.is_unordered,
             is_duplicated: self.is_duplicated || other.is_duplicated,
+            is_deferrable: self.is_deferrable && other.is_deferrable,
         }
     }
 }
@@ -45,6 +48,7 @@ impl From<&ServerMessage> for ExchangeRole {
                 Self { is_duplicated: u64::from(*length) > LONG_SAMPLE_BYTES, ..Self::default() }
             }
             ServerBody::Client(ClientReply::AskKnownErasures(_) | ClientReply::Frame(_)) => Self::REQUEST,
+            ServerBody::Client(ClientReply::SetPace { .. }) => Self { is_deferrable: true, ..Self::default() },
             ServerBody::Client(ClientReply::Saved { receipts, .. }) => Self::for_reply(receipts.len()),
             ServerBody::Client(ClientReply::Read { .. } | ClientReply::Logged { .. }) => Self::for_reply(1),
             _ => Self::default(),

@@ -23,6 +23,7 @@ const NS3_GOODPUT: [(usize, [[f64; 2]; 4]); 5] = [
     (200, [[15.7, 52.1], [12.4, 44.4], [45.9, 49.2], [16.1, 19.3]]),
 ];
 
+#[derive(Clone)]
 enum Packet {
     /// Its station queues another one as soon as it is sent or dropped.
     Saturating,

@@ -13,7 +13,7 @@ use tokio::time::Instant;
 
 use super::reliability::Packet;
 use crate::transport::burst::BurstPacket;
-use crate::transport::gate::{Departure, GateAdvice, GatePacket};
+use crate::transport::gate::{Departure, FRAME_OVERHEAD_BYTES, GateAdvice, GatePacket};
 use crate::transport::router::{BURST_MARKER, EXCHANGE_MARKER, GATE_MARKER, RouteId, RoutedDatagram};
 use crate::transport::shared_socket::SharedSocket;
 
@@ -86,6 +86,7 @@ pub struct DatagramLink {
     last_number: PacketNumber,
     last_received_number: PacketNumber,
     was_burst: bool,
+    sent_bytes: usize,
     datagrams: mpsc::Receiver<RoutedDatagram>,
 }
 
@@ -107,6 +108,7 @@ impl DatagramLink {
             last_number: 0,
             last_received_number: 0,
             was_burst: false,
+            sent_bytes: 0,
             datagrams,
         })
     }
@@ -128,6 +130,12 @@ impl DatagramLink {
         self.send_body(GATE_MARKER, postcard::to_stdvec(&packet).expect("postcard supports every packet"))
     }
 
+    pub fn send_rate_probe(&mut self, index: u8) -> Result<(), SendError> {
+        let mut body = postcard::to_stdvec(&GatePacket::RateProbe { index }).expect("postcard supports every packet");
+        body.resize(usize::from(self.connection.stats().path.current_mtu) - OVERHEAD_BYTES, 0);
+        self.send_body(GATE_MARKER, body)
+    }
+
     fn send_body(&mut self, marker: u8, mut body: Vec<u8>) -> Result<(), SendError> {
         self.last_number = self.last_number.checked_add(1).ok_or(SendError::NumbersExhausted)?;
         let number_bytes = self.last_number.to_le_bytes();
@@ -142,10 +150,16 @@ impl DatagramLink {
     }
 
     /// Returns false if the socket's buffer is full. Any other failure counts as packet loss.
-    pub fn send_datagram(&self, contents: &[u8]) -> bool {
+    pub fn send_datagram(&mut self, contents: &[u8]) -> bool {
+        self.sent_bytes += contents.len() + FRAME_OVERHEAD_BYTES;
         let (destination, src_ip) = (self.connection.remote_address(), self.connection.local_ip());
         let result = self.socket.send_now(&Transmit { destination, ecn: None, contents, segment_size: None, src_ip });
         !result.is_err_and(|error| error.kind() == std::io::ErrorKind::WouldBlock)
+    }
+
+    /// Returns the bytes that have been sent since the last call, with all headers.
+    pub fn take_sent_bytes(&mut self) -> usize {
+        std::mem::take(&mut self.sent_bytes)
     }
 
     /// Returns the next authentic packet.

@@ -6,6 +6,7 @@
 mod datagram;
 mod history;
 mod queue;
+mod rates;
 mod reliability;
 mod retry_timer;
 mod slots;
@@ -18,7 +19,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use pallas_wire::airtime::{BurstProgress, CostSample, SampleKind};
+use pallas_wire::airtime::{BurstProgress, CostSample};
 use parking_lot::Mutex;
 use quinn::Connection;
 use tokio::time::Instant;
@@ -30,8 +31,9 @@ use self::queue::{MessageGroup, split_group};
 use self::reliability::{Channel, Packet, WindowViolation};
 use self::retry_timer::RetryTimer;
 use super::burst::{BurstFailure, BurstReceiver, BurstSender};
-use super::gate::{Departure, GateAdvice, GatePacket, is_slow};
+use super::gate::{Access, Departure, GateAdvice, GatePacket};
 use super::peer_clock::PeerClock;
+use super::rate_probe::{DeviceRate, RateMeter};
 use super::shared_socket::SharedSocket;
 use super::slot_calendar::SlotDemand;
 use super::{NetworkStatistics, QueueMonitor};
@@ -39,8 +41,7 @@ use super::{NetworkStatistics, QueueMonitor};
 /// One step receives at most this many datagrams, which is more than an aggregate frame has.
 const MAX_DATAGRAMS_PER_STEP: usize = 128;
 const MAX_RETRY_COUNT: u32 = 16;
-/// The state machine takes a lone sample for an outlier.
-const COST_CORRECTION_COUNT: u8 = 3;
+const CONTACT_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Debug, thiserror::Error)]
 pub enum ExchangeFailure {
@@ -86,6 +87,9 @@ pub struct Arrivals {
     pub messages: Vec<Bytes>,
     pub progress: Option<BurstProgress>,
     pub cost_sample: Option<CostSample>,
+    /// Whether the server must learn of a packet even without a message: it reports another cost, or shows that the
+    /// device tries to send.
+    pub has_news: bool,
 }
 
 pub struct Exchange {
@@ -101,10 +105,9 @@ pub struct Exchange {
     reply_slot: Option<Instant>,
     /// On a server, the start and the demand of the device's last slot for long packets.
     granted_slot: Option<(Instant, SlotDemand)>,
-    /// What the last packet of a slot has shown of a slow device.
-    slot_cost_sample: Option<CostSample>,
-    /// How many samples of a fast cost must still follow the last slow one.
-    correction_count: u8,
+    /// The server's and the device's side of rate probes.
+    rate: DeviceRate,
+    rate_meter: RateMeter,
     burst_sender: BurstSender,
     burst_receiver: BurstReceiver,
     /// When to continue a burst that has filled the socket's buffer.
@@ -113,6 +116,10 @@ pub struct Exchange {
     waiting_since: Option<Instant>,
     /// Whether a datagram of QUIC or discovery passes the gate before the next packet of the channel.
     prefers_held_datagram: bool,
+    /// Among hidden stations those obey the pace, because QUIC repeats its probes far too soon for a collapsing cell.
+    next_datagram_time: Instant,
+    /// On a server, when the state machine has last learned that the device is in contact.
+    last_contact_time: Instant,
     sent_counts: NetworkStatistics,
 }
 
@@ -137,13 +144,15 @@ impl Exchange {
             peer_clock: PeerClock::new(now),
             reply_slot: None,
             granted_slot: None,
-            slot_cost_sample: None,
-            correction_count: 0,
+            rate: DeviceRate::new(now),
+            rate_meter: RateMeter::default(),
             burst_sender: BurstSender::default(),
             burst_receiver: BurstReceiver::default(),
             burst_resume_time: now,
             waiting_since: None,
             prefers_held_datagram: true,
+            next_datagram_time: now,
+            last_contact_time: now,
             sent_counts: NetworkStatistics::default(),
         })
     }
@@ -155,6 +164,7 @@ impl Exchange {
         monitor: &QueueMonitor,
     ) -> Result<Arrivals, ExchangeFailure> {
         let (mut arrivals, deadline) = (Arrivals::default(), self.next_deadline(Instant::now()));
+        let previous_cost = self.rate.cost;
         tokio::select! {
             biased;
             first = self.link.receive_packet() => {
@@ -170,6 +180,7 @@ impl Exchange {
         self.session.channel.timer.queue_delay = monitor.get_delay(Instant::now());
         self.send_due_packets(Instant::now())?;
         self.collect_bursts(&mut arrivals)?;
+        arrivals.has_news |= self.rate.cost != previous_cost;
         let (mut statistics, sent) = (statistics.lock(), std::mem::take(&mut self.sent_counts));
         statistics.sent_packets += sent.sent_packets;
         statistics.sent_message_bytes += sent.sent_message_bytes;
@@ -189,12 +200,17 @@ impl Exchange {
             Incoming::Exchange(packet, trailer) => (packet, trailer),
             Incoming::Gate(GatePacket::Request(request, departure)) => {
                 self.record_arrival(now, u16::from_le_bytes(request.sent_at), departure, byte_count, lost_count);
+                self.record_contact(now, arrivals);
                 return self.answer_request(now, request, monitor.get_delay(now));
             }
             Incoming::Gate(GatePacket::Grant(slot, advice)) => {
                 self.apply_advice(now, advice);
                 let clock_ms = self.session.channel.timer.get_clock_ms(now);
                 slot.inspect(|&slot| self.queue.gate.lock().apply_slot(now, clock_ms, slot));
+                return Ok(());
+            }
+            Incoming::Gate(GatePacket::RateProbe { index }) => {
+                self.receive_rate_probe(now, index, byte_count);
                 return Ok(());
             }
             Incoming::Burst(packet) if self.sends_advice => {
@@ -208,10 +224,16 @@ impl Exchange {
         };
         statistics.lock().received_message_bytes += packet.count_data_bytes() as u64;
         let sent_ms = packet.get_timestamp_ms();
+        if packet.count_data_bytes() > 0 {
+            self.record_contact(now, arrivals);
+        }
         match trailer {
             Some(Trailer::Advice(advice)) => self.apply_advice(now, advice),
             Some(Trailer::Departure(departure)) => self.record_arrival(now, sent_ms, departure, byte_count, lost_count),
-            None => self.record_arrival(now, sent_ms, Departure::Contended(0), byte_count, lost_count),
+            None => {
+                let departure = Departure { access: Access::Contended(0), cost: None };
+                self.record_arrival(now, sent_ms, departure, byte_count, lost_count);
+            }
         }
         for group in self.session.receive_packet(now, packet)? {
             arrivals.messages.extend(split_group(&group).ok_or(ExchangeFailure::CorruptMessage)?);
@@ -226,58 +248,39 @@ impl Exchange {
         Ok(())
     }
 
+    /// The answer to a heartbeat may wait for seconds behind a lost or long packet.
+    fn record_contact(&mut self, now: Instant, arrivals: &mut Arrivals) {
+        if self.sends_advice && now - self.last_contact_time >= CONTACT_INTERVAL {
+            (self.last_contact_time, arrivals.has_news) = (now, true);
+        }
+    }
+
     fn record_arrival(&mut self, now: Instant, sent_ms: u16, departure: Departure, byte_count: usize, lost_count: u32) {
-        let (Departure::Contended(fraction) | Departure::SlotStart(fraction)) = departure else { return };
-        let timestamp = Duration::from_millis(sent_ms.into()) + Duration::from_millis(fraction.into()) / 256;
-        let is_exclusive = matches!(departure, Departure::SlotStart(_));
-        let delay = self.peer_clock.record_arrival(now, timestamp, byte_count, is_exclusive);
-        if !is_exclusive {
-            self.link.socket.link_state.lock().record_packet(self.queue.get_cell(), delay, lost_count);
+        if let Access::Contended(fraction) | Access::SlotStart(fraction) = departure.access {
+            let timestamp = Duration::from_millis(sent_ms.into()) + Duration::from_millis(fraction.into()) / 256;
+            let delay = self.peer_clock.record_arrival(now, timestamp);
+            self.rate.record_delay(byte_count, delay.total);
+            if matches!(departure.access, Access::Contended(_)) {
+                self.link.socket.link_state.lock().record_packet(self.queue.get_cell(), delay, lost_count);
+            }
         }
-        let cost = self
-            .peer_clock
-            .cost
-            .get_cost()
-            .filter(|&cost| if is_slow(cost) { is_exclusive } else { self.correction_count > 0 });
-        if let Some(cost) = cost {
-            self.correction_count = if is_slow(cost) { COST_CORRECTION_COUNT } else { self.correction_count - 1 };
-            self.slot_cost_sample = Some(CostSample { cost, kind: SampleKind::Short });
-        }
+        self.record_reported_cost(now, departure.cost);
     }
 
     fn apply_advice(&mut self, now: Instant, advice: GateAdvice) {
         if self.queue.is_gated {
             self.queue.gate.lock().apply_advice(now, self.session.channel.timer.get_clock_ms(now), advice);
-            let (cost, mut link_state) = (self.queue.gate.lock().cost, self.link.socket.link_state.lock());
-            link_state.own_cost = cost;
-            link_state.had_hidden_stations = advice.spacing_ms > 0 && advice.frame.is_some();
+            self.link.socket.link_state.lock().had_hidden_stations = advice.spacing_ms > 0 && advice.frame.is_some();
             self.session.channel.timer.hidden_pace =
                 (advice.spacing_ms > 0).then_some(Duration::from_millis(advice.pace_ms.into()));
             advice.turn.inspect(|turn| self.burst_sender.conditions = turn.conditions);
         }
     }
 
-    /// Among hidden stations, collisions and slots distort the spacing of a burst, so the timestamps overrule it.
-    fn select_cost_sample(&mut self, burst_sample: Option<CostSample>) -> Option<CostSample> {
-        let Some(sample) = burst_sample else { return self.slot_cost_sample.take() };
-        if self.link.socket.link_state.lock().get_service_frame().is_some() {
-            match self.peer_clock.cost.get_cost() {
-                Some(cost) if is_slow(cost) || is_slow(sample.cost) => {
-                    return Some(CostSample { cost, kind: SampleKind::Short });
-                }
-                None if sample.kind != SampleKind::Long => return None,
-                _ => {}
-            }
-        }
-        if sample.kind == SampleKind::Long {
-            self.peer_clock.cost.record_burst(Instant::now(), sample.cost);
-        }
-        Some(sample)
-    }
-
     fn collect_bursts(&mut self, arrivals: &mut Arrivals) -> Result<(), ExchangeFailure> {
         let bursts = self.burst_receiver.take_arrivals();
-        (arrivals.progress, arrivals.cost_sample) = (bursts.progress, self.select_cost_sample(bursts.cost_sample));
+        (arrivals.progress, arrivals.cost_sample) =
+            (bursts.progress, bursts.cost_sample.filter(|&sample| self.is_sample_plausible(sample)));
         for (packet_count, lost_count, packets_per_second) in bursts.rounds {
             self.link.socket.link_state.lock().record_burst(packet_count, lost_count, packets_per_second);
         }

@@ -31,6 +31,8 @@ const MAX_LENGTH_PREFIX_BYTES: usize = 4;
 const BLOCK_QUIET_TIME: Duration = Duration::from_micros(300);
 /// Further granted messages take streams.
 const MAX_QUEUED_BLOCKS: usize = 4;
+/// The reply to a request usually follows within this time.
+const MAX_DEFERRAL: Duration = Duration::from_millis(400);
 const MAX_SHORT_DATAGRAM_BYTES: usize = 64;
 /// Further datagrams count as lost. This is more than the largest congestion window.
 const MAX_HELD_DATAGRAMS: usize = 512;
@@ -43,6 +45,7 @@ pub struct MessageGroup {
     pub role: ExchangeRole,
     /// Whether any message is no request, and so does not wait for the pace.
     pub is_urgent: bool,
+    pub first_push_time: Option<Instant>,
 }
 
 /// Returns the frames in the `bytes` of a group, or `None` if they are corrupt. Zeros may follow them.
@@ -74,10 +77,13 @@ pub struct ExchangeQueue {
     held_datagrams: Mutex<VecDeque<Vec<u8>>>,
     /// On a server, when the device's last turn starts.
     turn_start: Mutex<Option<Instant>>,
+    /// When the last message of a round was queued.
+    round_time: Mutex<Option<Instant>>,
     /// The airtime of a turn that has yet to get its slot.
     turn_airtime: Mutex<Option<Duration>>,
     is_cancellation_due: AtomicBool,
     is_advice_due: AtomicBool,
+    is_probe_due: AtomicBool,
     /// On a server, the cell of the device.
     cell: Mutex<CellId>,
     /// Whether a granted message has just taken a stream.
@@ -106,9 +112,11 @@ impl ExchangeQueue {
             blocks: Mutex::default(),
             held_datagrams: Mutex::default(),
             turn_start: Mutex::default(),
+            round_time: Mutex::default(),
             turn_airtime: Mutex::default(),
             is_cancellation_due: false.into(),
             is_advice_due: false.into(),
+            is_probe_due: false.into(),
             cell: Mutex::default(),
             has_stream_burst: false.into(),
             is_burst_open: false.into(),
@@ -131,9 +139,12 @@ impl ExchangeQueue {
 
     /// Returns `message` if it needs a stream.
     pub fn try_push(&self, message: OutgoingMessage) -> Result<(), OutgoingMessage> {
+        if message.role.is_unordered {
+            *self.round_time.lock() = Some(Instant::now());
+        }
         // A large write would take seconds through the spacing of the gate.
         let is_large = message.plain.len() > MAX_QUEUED_BYTES;
-        // The channel needs no parity, and its timestamps show the device's cost.
+        // The channel needs no parity.
         let is_slotted = message.priority.is_burst() && self.is_gated && self.gate.lock().avoids_bursts();
         if is_slotted && self.has_space(&self.group.lock(), &message) {
             self.push_message(&mut self.group.lock(), message);
@@ -160,6 +171,7 @@ impl ExchangeQueue {
     fn push_message(&self, group: &mut MessageGroup, message: OutgoingMessage) {
         group.role = if group.bytes.is_empty() { message.role } else { group.role.union(message.role) };
         postcard::to_io(&Bytes::from(message.plain), &mut group.bytes).expect("a vector accepts every write");
+        group.first_push_time.get_or_insert_with(Instant::now);
         group.is_urgent |= !message.role.is_request;
         group.is_compressible |= message.is_repetitive;
         self.changed.notify_one();
@@ -214,6 +226,15 @@ impl ExchangeQueue {
         self.is_advice_due.swap(false, Relaxed)
     }
 
+    pub fn request_rate_probe(&self) {
+        self.is_probe_due.store(true, Relaxed);
+        self.changed.notify_one();
+    }
+
+    pub(super) fn take_probe_request(&self) -> bool {
+        self.is_probe_due.swap(false, Relaxed)
+    }
+
     pub fn set_cell(&self, cell: CellId) {
         *self.cell.lock() = cell;
     }
@@ -248,6 +269,10 @@ impl ExchangeQueue {
 
     pub(super) fn take_turn_airtime(&self) -> Option<Duration> {
         self.turn_airtime.lock().take()
+    }
+
+    pub(super) fn get_round_time(&self) -> Option<Instant> {
+        *self.round_time.lock()
     }
 
     pub(super) fn get_turn_start(&self) -> Option<Instant> {
@@ -293,8 +318,12 @@ impl ExchangeQueue {
     /// Returns from when the queued messages may leave.
     pub(super) fn get_group_time(&self, now: Instant) -> Option<Instant> {
         let group = self.group.lock();
-        let time = if group.is_urgent { now } else { self.gate.lock().get_request_time(group.bytes.len()).max(now) };
-        (!group.bytes.is_empty()).then_some(time)
+        let time = match group.first_push_time? {
+            time if group.role.is_deferrable => time + MAX_DEFERRAL,
+            _ if group.is_urgent => now,
+            _ => self.gate.lock().get_request_time(group.bytes.len()),
+        };
+        Some(time.max(now))
     }
 
     pub(super) fn take_group(&self, now: Instant) -> MessageGroup {

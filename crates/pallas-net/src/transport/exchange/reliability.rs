@@ -350,6 +350,10 @@ impl Channel {
         }
     }
 
+    pub fn send_empty_packet(&mut self, now: Instant) {
+        self.emit_packet(now, None, 0);
+    }
+
     /// Removes the leading packets that a later one makes redundant.
     pub fn skip_redundant_packets(&mut self) {
         let is_redundant = |packet: &mut Packet| packet.segment.is_none() && packet.retry_count == 0;

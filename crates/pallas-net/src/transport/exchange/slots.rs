@@ -2,24 +2,20 @@
 
 use std::time::Duration;
 
+use pallas_wire::airtime::ByteCost;
 use tokio::time::Instant;
 
 use super::datagram::{OVERHEAD_BYTES, Trailer};
 use super::reliability::Packet;
 use super::{Exchange, ExchangeFailure};
 use crate::transport::burst::BurstPacket;
-use crate::transport::gate::{Departure, GatePacket, is_slow};
+use crate::transport::gate::{Access, GatePacket};
 use crate::transport::slot::{SlotAdvice, SlotRequest};
 use crate::transport::slot_calendar::{MAX_SLOT_DELAY, SlotDemand};
 
-/// The limits of a fast device's slot, and of the server's.
 const MAX_SLOT_AIRTIME: Duration = Duration::from_millis(24);
-const MAX_DOWNLINK_AIRTIME: Duration = Duration::from_millis(10);
-/// A slow device gets one full packet. Several would form an aggregate frame, which a radio repeats for half a second,
-/// unless each takes the first time. Then the second is the limit.
+/// A device of unknown cost gets one full packet.
 const MAX_PACKET_BYTES: usize = 1_500;
-const MIN_LONE_FRAME_AIRTIME: Duration = Duration::from_millis(5);
-const MAX_SLOW_SLOT_AIRTIME: Duration = Duration::from_millis(21);
 /// An unmeasured device may take twice the airtime that it assumes, which the least guard covers up to this value.
 const MAX_UNGUARDED_AIRTIME: Duration = Duration::from_micros(2_500);
 const MAX_URGENT_DELAY: Duration = Duration::from_millis(600);
@@ -44,12 +40,14 @@ fn estimate_burst_bytes(packet: &BurstPacket) -> usize {
 
 impl Exchange {
     pub(super) fn is_long_datagram(&self, byte_count: usize) -> bool {
-        self.queue.gate.lock().needs_slot_for_datagram(byte_count)
+        self.queue.gate.lock().needs_slot(byte_count)
     }
 
     pub(super) fn is_channel_waiting(&self) -> bool {
-        let packet = self.session.channel.outgoing_packets.front();
-        packet.is_some_and(|packet| self.queue.gate.lock().needs_slot(estimate_channel_bytes(packet)))
+        let (packets, gate) = (&self.session.channel.outgoing_packets, self.queue.gate.lock());
+        let has_several_segments = || packets.iter().filter(|packet| packet.count_data_bytes() > 0).nth(1).is_some();
+        packets.front().is_some_and(|packet| gate.needs_slot(estimate_channel_bytes(packet)))
+            || (gate.prefers_slots() && has_several_segments())
     }
 
     pub(super) fn is_burst_waiting(&self) -> bool {
@@ -77,14 +75,7 @@ impl Exchange {
     fn sum_airtime(&self, sizes: impl Iterator<Item = usize>) -> Duration {
         let gate = self.queue.gate.lock();
         let packet_airtime = gate.estimate_airtime(MAX_PACKET_BYTES);
-        let max_airtime = match gate.cost {
-            Some(cost) if !is_slow(cost) && self.sends_advice => MAX_DOWNLINK_AIRTIME,
-            Some(cost) if !is_slow(cost) => MAX_SLOT_AIRTIME,
-            Some(_) if packet_airtime >= MIN_LONE_FRAME_AIRTIME && !self.sends_advice => {
-                MAX_SLOW_SLOT_AIRTIME.max(packet_airtime)
-            }
-            _ => packet_airtime,
-        };
+        let max_airtime = if gate.cost.is_some() { MAX_SLOT_AIRTIME.max(packet_airtime) } else { packet_airtime };
         let sums = sizes.scan(Duration::ZERO, |sum, size| {
             *sum += gate.estimate_airtime(size);
             Some(*sum)
@@ -101,17 +92,12 @@ impl Exchange {
         let sizes = sizes.chain(self.burst_sender.outgoing_packets.iter().map(estimate_burst_bytes));
         let group_bytes = Some(self.queue.count_group_bytes() / COMPRESSION_DIVISOR).filter(|&count| count > 0);
         let airtime = self.sum_airtime(sizes.chain(self.queue.list_held_sizes()).chain(group_bytes));
-        if self.sends_advice {
-            let start = self.link.socket.link_state.lock().allocate_downlink(now, self.queue.get_cell(), airtime);
-            self.queue.gate.lock().slot.open_slot(start, airtime);
-            return Ok(true);
-        }
         let timer = &mut self.session.channel.timer;
-        let request = SlotRequest::new(timer.get_clock_ms(now), airtime, self.queue.gate.lock().cost);
+        let request = SlotRequest::new(timer.get_clock_ms(now), airtime);
         let round_trip = timer.round_trip() + timer.hidden_pace.unwrap_or_default() / 2;
         let request = self.queue.gate.lock().slot.record_request(now, request, round_trip);
-        let departure = Departure::Contended(timer.get_clock_fraction(now));
-        let result = self.link.send_gate_packet(GatePacket::Request(request, departure));
+        let access = Access::Contended(timer.get_clock_fraction(now));
+        let result = self.link.send_gate_packet(GatePacket::Request(request, self.create_departure(access)));
         self.count_packet(result).map(|()| true)
     }
 
@@ -137,13 +123,8 @@ impl Exchange {
                 self.waiting_since.get_or_insert(now);
                 return Ok(());
             }
-            let departure = if is_used { Departure::SlotRest } else { Departure::SlotStart(fraction) };
-            let trailer = if self.sends_advice {
-                Trailer::Advice(self.create_advice(now))
-            } else {
-                Trailer::Departure(departure)
-            };
-            self.send_channel_packet(now, Some(trailer))?;
+            let access = if is_used { Access::SlotRest } else { Access::SlotStart(fraction) };
+            self.send_channel_packet(now, Some(Trailer::Departure(self.create_departure(access))))?;
         }
         while let Some(datagram) = self.queue.take_held_datagram(|size| self.try_take_airtime(now, size)) {
             self.link.send_datagram(&datagram);
@@ -176,14 +157,13 @@ impl Exchange {
         request: SlotRequest,
         queue_delay: Duration,
     ) -> Result<(), ExchangeFailure> {
-        self.peer_clock.cost.hint = request.cost.filter(|&cost| is_slow(cost));
         let delay = queue_delay + GRANT_LEAD * MAX_LEAD_MULTIPLE.min(request.failure_count.into());
         if self.sends_advice { self.grant_slot(now, request.get_airtime(), delay) } else { Ok(()) }
     }
 
     /// A device that avoids bursts sends its turn packet by packet, and asks for each slot itself.
     pub(super) fn grant_turn_slot(&mut self, now: Instant, airtime: Duration) -> Result<(), ExchangeFailure> {
-        if self.peer_clock.cost.get_cost().is_none_or(is_slow) {
+        if self.rate.cost.is_none_or(ByteCost::is_slow) {
             return Ok(());
         }
         self.grant_slot(now, airtime.mul_f64(BURST_OVERHEAD_FACTOR) + MIN_PARITY_AIRTIME, TURN_PREPARATION_TIME)
@@ -205,7 +185,7 @@ impl Exchange {
         if self.granted_slot.is_none_or(|(start, _)| start < earliest_time) {
             let demand = SlotDemand {
                 airtime: airtime.min(MAX_SLOT_AIRTIME),
-                is_slow: self.peer_clock.cost.get_cost().map_or(airtime > MAX_UNGUARDED_AIRTIME, is_slow),
+                is_slow: self.rate.cost.map_or(airtime > MAX_UNGUARDED_AIRTIME, ByteCost::is_slow),
                 is_urgent: self.session.channel.has_pending_messages(),
                 max_delay: MAX_SLOT_DELAY,
             };

@@ -56,7 +56,7 @@ impl Link {
             bytes: bytes.to_vec(),
             is_compressible,
             role,
-            is_urgent: true,
+            ..MessageGroup::default()
         });
     }
 
@@ -180,7 +180,7 @@ fn arbitrary_packets_cause_no_panic() {
         let mut session = Session::default();
         session.send_group(
             now,
-            &MessageGroup { bytes: vec![1; 200], is_compressible: true, role: REQUEST, is_urgent: true },
+            &MessageGroup { bytes: vec![1; 200], is_compressible: true, role: REQUEST, ..MessageGroup::default() },
         );
         for _ in 0..20 {
             let bytes = [(); 24].map(|()| if rng.random_bool(0.1) { u8::MAX } else { rng.random_range(0..3) });

@@ -2,19 +2,29 @@
 
 use std::time::Duration;
 
+use pallas_wire::airtime::ByteCost;
 use tokio::time::Instant;
 
 use super::datagram::{OVERHEAD_BYTES, SendError, Trailer};
 use super::{Exchange, ExchangeFailure, MAX_RETRY_COUNT};
-use crate::transport::gate::{Departure, GateAdvice};
+use crate::transport::gate::{Access, GateAdvice};
 use crate::transport::liveness::send_keep_alive;
 
 /// Each time after this many unanswered retries, QUIC tests the path too. It detects a restarted or absent peer and a new address.
 const KEEP_ALIVE_RETRY_COUNT: u32 = 4;
+/// Among hidden stations the cause is usually a collapse, which the retransmissions of QUIC would sustain.
+const HIDDEN_KEEP_ALIVE_RETRY_COUNT: u32 = 7;
 /// A burst is larger than a phone's send buffer, which takes several times this long to drain.
 const FULL_BUFFER_DELAY: Duration = Duration::from_millis(1);
 /// The message that starts a turn follows its plan within this time, and must not wait for the end of a window.
 const TURN_MESSAGE_DELAY: Duration = Duration::from_millis(5);
+/// The backoff, the preamble and the acknowledgement of a transmission.
+const ACCESS_AIRTIME: Duration = Duration::from_micros(200);
+/// In frames, a server sends while the access point has at most this much queued, which covers the ticks of timers.
+const MAX_DOWNLINK_QUEUE: Duration = Duration::from_millis(2);
+/// All requests wait for the rounds, so the devices that have had one within the second time overtake the others.
+const MAX_MEMBER_QUEUE: Duration = Duration::from_millis(30);
+const MEMBER_LIFETIME: Duration = Duration::from_secs(2);
 /// The UDP payload that every QUIC path carries.
 const MIN_PAYLOAD_BYTES: usize = 1_200;
 
@@ -29,16 +39,24 @@ impl Exchange {
             }
         };
         let has_datagram = self.queue.get_first_held_size().is_some_and(|size| !self.is_long_datagram(size));
+        let datagram_time = has_datagram.then_some(self.next_datagram_time);
         let (slot_time, request_time) = self.get_slot_times();
-        let gated_time = [channel_time, has_datagram.then_some(now), request_time, self.burst_sender.get_probe_time()];
+        let gated_time = [channel_time, datagram_time, request_time, self.burst_sender.get_probe_time()];
         let gated_time = gated_time.into_iter().flatten().min().map(|time| self.get_send_time(time.max(now)));
         let can_resume = !self.burst_sender.outgoing_packets.is_empty() && !self.is_burst_waiting();
         let resume_time = can_resume.then_some(self.burst_resume_time);
         let slot_time = slot_time.map(|time| time.max(self.burst_resume_time));
-        [gated_time, slot_time, resume_time, self.get_block_time(), self.burst_receiver.next_deadline()]
-            .into_iter()
-            .flatten()
-            .min()
+        [
+            gated_time,
+            slot_time,
+            resume_time,
+            self.get_block_time(),
+            self.burst_receiver.next_deadline(),
+            self.rate.next_probe_time,
+        ]
+        .into_iter()
+        .flatten()
+        .min()
     }
 
     /// Returns the earliest time from `time` on at which a packet that belongs to no burst or slot may leave.
@@ -48,7 +66,23 @@ impl Exchange {
         } else if self.queue.get_turn_start().is_some_and(|start| start + TURN_MESSAGE_DELAY > time) {
             time
         } else {
-            self.link.socket.link_state.lock().find_downlink_time(time, self.queue.get_cell())
+            let airtime = self.estimate_downlink_airtime(MIN_PAYLOAD_BYTES);
+            let is_member = self.queue.get_round_time().is_some_and(|round_time| time - round_time < MEMBER_LIFETIME);
+            let max_queue = if is_member { MAX_MEMBER_QUEUE } else { MAX_DOWNLINK_QUEUE };
+            self.link.socket.link_state.lock().find_downlink_time(time, self.queue.get_cell(), airtime, max_queue)
+        }
+    }
+
+    fn estimate_downlink_airtime(&self, byte_count: usize) -> Duration {
+        self.rate.cost.unwrap_or(ByteCost::MIN).get_airtime(byte_count as u64)
+    }
+
+    /// Charges what has been sent since the last call to the calendar. `is_first` says that it has needed a channel access.
+    fn record_downlink(&mut self, now: Instant, is_first: bool) {
+        let byte_count = self.link.take_sent_bytes();
+        if self.sends_advice && byte_count > 0 {
+            let airtime = self.estimate_downlink_airtime(byte_count) + ACCESS_AIRTIME * u32::from(is_first);
+            self.link.socket.link_state.lock().record_downlink(now, self.queue.get_cell(), airtime);
         }
     }
 
@@ -56,8 +90,8 @@ impl Exchange {
     fn update_gate(&self) {
         if self.sends_advice {
             let has_frame = self.link.socket.link_state.lock().get_service_frame().is_some();
-            let (cost, mut gate) = (self.peer_clock.cost.get_cost(), self.queue.gate.lock());
-            (gate.cost, gate.uses_slots) = (cost, has_frame);
+            let (cost, mut gate) = (self.rate.cost, self.queue.gate.lock());
+            (gate.cost, gate.holds_datagrams) = (cost, has_frame);
         } else {
             self.queue.gate.lock().retry_count = self.session.channel.timer.retry_count();
         }
@@ -78,6 +112,7 @@ impl Exchange {
             self.grant_turn_slot(now, airtime)?;
         }
         self.expedite_slot(now)?;
+        self.send_rate_probe(now)?;
         if self.queue.take_cancellation() {
             self.burst_sender.cancel_blocks();
         }
@@ -92,8 +127,11 @@ impl Exchange {
         }
         self.send_slot_packets(now)?;
         self.send_burst_packets(now)?;
+        self.record_downlink(now, true);
+        let mut is_first = true;
         while self.get_send_time(now) <= now && self.send_gated_packet(now)? {
             self.queue.gate.lock().record_send(now);
+            self.record_downlink(now, std::mem::take(&mut is_first));
         }
         Ok(())
     }
@@ -143,7 +181,9 @@ impl Exchange {
         if !prefers_held_datagram && self.send_short_packet(now)? {
             return Ok(true);
         }
-        if let Some(datagram) = self.queue.take_held_datagram(|size| !self.is_long_datagram(size)) {
+        let is_ready = |size| self.next_datagram_time <= now && !self.is_long_datagram(size);
+        if let Some(datagram) = self.queue.take_held_datagram(is_ready) {
+            self.next_datagram_time = now + self.session.channel.timer.hidden_pace.unwrap_or_default();
             self.prefers_held_datagram = false;
             self.link.send_datagram(&datagram);
             return Ok(true);
@@ -177,8 +217,8 @@ impl Exchange {
             self.waiting_since.get_or_insert(now);
             return Ok(false);
         }
-        let departure = Departure::Contended(self.session.channel.timer.get_clock_fraction(now));
-        let departure = self.queue.is_gated.then_some(Trailer::Departure(departure));
+        let access = Access::Contended(self.session.channel.timer.get_clock_fraction(now));
+        let departure = self.queue.is_gated.then(|| Trailer::Departure(self.create_departure(access)));
         self.send_channel_packet(now, advice.map(Trailer::Advice).or(departure))
     }
 
@@ -208,9 +248,12 @@ impl Exchange {
         if has_group {
             self.sent_counts.sent_message_bytes += self.session.send_group(now, &self.queue.take_group(now)) as u64;
         } else if self.session.channel.handle_timeout(now) {
+            let has_hidden_stations = self.queue.gate.lock().has_hidden_stations()
+                || !self.link.socket.link_state.lock().policy.spacing.is_zero();
+            let interval = if has_hidden_stations { HIDDEN_KEEP_ALIVE_RETRY_COUNT } else { KEEP_ALIVE_RETRY_COUNT };
             match self.session.channel.timer.retry_count() {
                 MAX_RETRY_COUNT.. => return Err(ExchangeFailure::Unanswered),
-                count if count.is_multiple_of(KEEP_ALIVE_RETRY_COUNT) => send_keep_alive(&self.link.connection),
+                count if count.is_multiple_of(interval) => send_keep_alive(&self.link.connection),
                 _ => {}
             }
         }

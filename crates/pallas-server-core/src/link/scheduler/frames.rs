@@ -12,6 +12,8 @@ use super::{AirtimeScheduler, TurnRequest};
 const RESTORE_FRAME: Frame = Frame { period: Duration::from_millis(500), window: Duration::from_millis(22) };
 /// In service, only hidden stations need frames, because they double the time to saved.
 const SERVICE_FRAME: Frame = Frame { period: Duration::from_millis(100), window: Duration::from_millis(50) };
+/// The radio of a slow device repeats a packet for up to 50 ms, which must end between the window and the slots.
+const SLOW_SERVICE_FRAME: Frame = Frame { period: Duration::from_millis(200), window: Duration::from_millis(86) };
 /// Radios repeat the last packets of a window for this long.
 const WINDOW_GUARD: Duration = Duration::from_millis(4);
 /// No turn starts if less time than this is left before a window.
@@ -26,7 +28,8 @@ impl AirtimeScheduler {
 
     pub fn get_frame(&self) -> Option<Frame> {
         let is_gated = self.gated_count as f64 > MIN_GATED_SHARE * self.devices.len() as f64;
-        let service_frame = self.has_hidden_stations.then_some(SERVICE_FRAME);
+        let service_frame = if self.has_slow_devices { SLOW_SERVICE_FRAME } else { SERVICE_FRAME };
+        let service_frame = self.has_hidden_stations.then_some(service_frame);
         if self.is_restoring { Some(RESTORE_FRAME) } else { service_frame }.filter(|_| is_gated)
     }
 

@@ -108,6 +108,7 @@ pub struct AirtimeScheduler {
     turn_count: u64,
     devices: FxHashMap<HolderId, DeviceState>,
     has_hidden_stations: bool,
+    pub(super) has_slow_devices: bool,
     consecutive_confirmation_count: u64,
     /// How long devices take to answer a grant, beyond their round trip.
     lead_time: Duration,
