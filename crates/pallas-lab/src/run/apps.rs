@@ -18,8 +18,8 @@ use crate::report::SubscriptionLoads;
 use crate::scenario::{CollectionShare, Selection};
 use crate::site::{Device, Site};
 
-/// More first loads at once only make the server refuse their reads.
-const CONCURRENT_INITIAL_LOADS: usize = 24;
+/// Equal loads that run at once share the work of the server.
+const CONCURRENT_INITIAL_LOADS: usize = 128;
 const INITIAL_LOAD_TIMEOUT: Duration = Duration::from_secs(600);
 /// The audit lists whole subscriptions, in random order, until it has this many records.
 const MAX_AUDITED_RECORDS: usize = 300_000;

@@ -29,6 +29,8 @@ pub struct SnapshotReader {
     /// Where the measurement continues, once it has passed the first page.
     measured_end: Option<IndexCursor>,
     measurement: Measurement,
+    /// The records of the pages so far.
+    read_record_count: u64,
     is_started: bool,
     is_finished: bool,
 }
@@ -70,8 +72,8 @@ impl Measurement {
 impl SnapshotReader {
     /// A page has at most `max_slice_count` slices.
     pub fn new(query: SnapshotQuery, max_slice_count: usize) -> Self {
-        let (measured_end, measurement, is_started, is_finished) = Default::default();
-        Self { query, max_slice_count, measured_end, measurement, is_started, is_finished }
+        let (measured_end, measurement, read_record_count, is_started, is_finished) = Default::default();
+        Self { query, max_slice_count, measured_end, measurement, read_record_count, is_started, is_finished }
     }
 
     pub fn is_started(&self) -> bool {
@@ -87,12 +89,43 @@ impl SnapshotReader {
         self.is_finished
     }
 
+    /// Returns false if the next step can only measure.
+    pub fn may_read_page(&self) -> bool {
+        !self.is_started || !self.is_measuring()
+    }
+
+    /// A snapshot that was not measured is assumed to be half done.
+    pub fn estimate_remaining_records(&self) -> u64 {
+        self.measurement.record_count.abs_diff(self.read_record_count)
+    }
+
+    /// Returns whether one step can serve both readers.
+    pub fn has_same_rest(&self, other: &Self) -> bool {
+        let SnapshotQuery { selection, since, after, limit, .. } = &other.query;
+        (&self.query.after, &self.query.selection) == (after, selection)
+            && (self.query.since, self.query.limit, self.is_measuring()) == (*since, *limit, other.is_measuring())
+    }
+
+    /// Makes this reader stand for `other` too, for which [`Self::has_same_rest`] holds. It continues the further
+    /// measurement, up to the higher limits.
+    pub fn merge_reader(&mut self, other: &Self) {
+        if let (Some(limits), Some(other_limits)) = (&mut self.query.size_limits, other.query.size_limits) {
+            limits.max_bytes = limits.max_bytes.max(other_limits.max_bytes);
+            limits.max_measured_bytes = limits.max_measured_bytes.max(other_limits.max_measured_bytes);
+            if other.measured_end > self.measured_end {
+                (self.measured_end, self.measurement) = (other.measured_end.clone(), other.measurement.clone());
+            }
+        }
+        self.is_started |= other.is_started;
+    }
+
     /// Measures or reads one page. `run_query` answers from the current state of the log.
     pub fn read_step<E>(&mut self, run_query: impl FnMut(&Query) -> Result<QueryAnswer, E>) -> Result<SnapshotStep, E> {
         let is_first_page = !std::mem::replace(&mut self.is_started, true);
         let Some(SizeLimits { max_bytes, max_measured_bytes }) = self.query.size_limits else {
             let (page, next) = self.read_page(self.query.after.clone(), run_query)?;
             (self.is_finished, self.query.after) = (next.is_none(), next);
+            self.read_record_count += page.slices.iter().map(count_items).sum::<u64>();
             return Ok(SnapshotStep { stated_size: None, page: Some(page) });
         };
         let (mut page, next) = self.read_page(self.measured_end.clone().or(self.query.after.clone()), run_query)?;
@@ -133,6 +166,13 @@ impl SnapshotReader {
                 return Ok((SnapshotPage { slices }, query.after));
             }
         }
+    }
+}
+
+fn count_items(slice: &QueryAnswer) -> u64 {
+    match &slice.result {
+        Ok(QueryResult::ChangedRecords(page, _)) => page.items.len() as u64,
+        _ => list_records(slice).len() as u64,
     }
 }
 

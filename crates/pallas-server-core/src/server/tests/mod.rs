@@ -14,6 +14,7 @@ mod returns;
 mod revocation_lists;
 mod server_node;
 mod shared_keys;
+mod snapshots;
 mod succession;
 mod tail_recovery;
 mod upgrades;

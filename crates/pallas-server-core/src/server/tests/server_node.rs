@@ -17,7 +17,7 @@ use super::cluster::create_site;
 use crate::archive::memory_workspace::{MemoryFiles, MemoryWorkspace};
 use crate::archive::worker::run_work;
 use crate::archive::{ArchiveConfig, ArchiveEffect, ArchiveEvent, Work, WorkOutput, Workspace};
-use crate::{Effect, Event, GenesisState, Server, ServerConfig, StopReason, run_store_effect};
+use crate::{Effect, Event, GenesisState, Server, ServerConfig, StopReason, StoreEffect, run_store_effect};
 
 pub const KEYRING: Keyring = Keyring::new(DataKey([7; 32]));
 const ENTRIES_PER_STRIPE: usize = 4;
@@ -38,6 +38,8 @@ pub struct ServerNode {
     salvage_workspace: MemoryWorkspace<LogEntry>,
     pub stop_reason: Option<StopReason>,
     pub closed_connections: Vec<ConnectionId>,
+    /// If set, the results of the jobs of snapshots wait here until the scenario passes them.
+    pub snapshot_results: Option<Vec<Event>>,
 }
 
 pub fn create_signing_key(index: u8) -> SigningKey {
@@ -80,6 +82,7 @@ impl ServerNode {
             salvage_workspace: create_workspace(&keyring),
             stop_reason: None,
             closed_connections: Vec::new(),
+            snapshot_results: None,
         }
     }
 
@@ -114,7 +117,11 @@ impl ServerNode {
             Effect::LoadBatches => Some(Event::BatchesLoaded(self.disk.batches.clone())),
             Effect::Store { epoch, effect } => {
                 fill_log_gaps(&mut self.workspace.log);
-                Some(Event::Store { epoch, event: run_store_effect(&mut self.workspace.log, effect).unwrap() })
+                let results = self.snapshot_results.as_mut().filter(|_| matches!(effect, StoreEffect::Snapshot(_)));
+                let event = Event::Store { epoch, event: run_store_effect(&mut self.workspace.log, effect).unwrap() };
+                let Some(results) = results else { return Some(event) };
+                results.push(event);
+                None
             }
             Effect::Archive(ArchiveEffect::Run { job, workspace: Workspace::Salvage, work }) => {
                 let result = if matches!(work, Work::DiscardScratch) {

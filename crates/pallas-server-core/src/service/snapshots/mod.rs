@@ -1,28 +1,29 @@
 //! Sends [snapshots](pallas_wire::snapshot) in turns below writes (rule W9).
 //!
-//! The record store reads and encodes their pages on threads of low priority. Snapshots take turns page by page there,
-//! and part by part on the link, so a large one delays a new one by at most a page.
+//! The record store reads and encodes their pages on threads of low priority. Snapshots that wait for the same page
+//! share its jobs, so many equal loads cost little more CPU time than one. Each page is still read after all of their
+//! requests. The snapshot with the least remainder gets the next page, and all take turns part by part on the link.
+
+mod job;
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
 use std::time::Duration;
 
-use pallas_codec::block::Dictionary;
 use pallas_codec::entry::WritePosition;
 use pallas_model::execution::snapshot::{SnapshotReader, SnapshotStep};
 use pallas_wire::client_message::{ClientReply, ReadRefusal, ReadRequest};
 use pallas_wire::collection::{CHUNK_COLLECTION, is_reserved_collection};
-use pallas_wire::identity::Access;
 use pallas_wire::ids::ConnectionId;
 use pallas_wire::query::{Query, Selection};
 use pallas_wire::snapshot::{PAGE_WINDOW, PagePart, SnapshotPage, SnapshotReceipt, SnapshotReply};
 use pallas_wire::time::Instant;
 
-use super::authorization::is_result_permitted;
+use self::job::{JobId, Outcome, PlanCache, Task};
+pub use self::job::{SnapshotJob, SnapshotResult};
 use crate::context::Context;
 use crate::link::{Class, Flow, Transfer, TurnId};
 use crate::membership::roster::Roster;
-use crate::{Effect, SavedLog, StoreEffect};
+use crate::{Effect, StoreEffect};
 
 /// Twice the subscriptions of a device.
 const MAX_SNAPSHOTS_PER_CONNECTION: usize = 128;
@@ -34,6 +35,10 @@ const MAX_CHUNK_JOB_COUNT: usize = 2;
 /// a snapshot without a waiting page gets another.
 const MAX_WAITING_BYTES: usize = 6 << 20;
 const MAX_READ_AHEAD_BYTES: usize = 2 << 20;
+/// What a page that is not encoded yet counts toward those limits, for each of its devices.
+const EXPECTED_PAGE_BYTES: usize = 256 << 10;
+/// The copies of a page for this many devices take the link for about a second.
+const MAX_PAGE_RECIPIENT_COUNT: usize = 16;
 const MAX_PLAN_CACHE_COUNT: usize = 64;
 /// A receipt also waits for the device's storage thread.
 const MAX_RECEIPT_DELAY: Duration = Duration::from_secs(1);
@@ -44,79 +49,10 @@ const MIN_PART_BYTES: u64 = 1_000;
 /// The connection, and the id of the device's read.
 type SnapshotId = (ConnectionId, u64);
 
-/// An empty dictionary, which only remembers the plans of one collection.
-#[derive(Clone, Default)]
-struct PlanCache(Arc<Dictionary>);
-
-impl std::fmt::Debug for PlanCache {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        formatter.write_str("PlanCache")
-    }
-}
-
-/// Work for the record store. It may run in any order.
-#[derive(Clone, Debug)]
-pub struct SnapshotJob {
-    id: SnapshotId,
-    has_chunks: bool,
-    task: Task,
-}
-
-#[derive(Clone, Debug)]
-enum Task {
-    Read { reader: Box<SnapshotReader>, request: Box<ReadRequest>, access: Access },
-    Encode { page_number: u32, page: SnapshotPage, plans: PlanCache },
-}
-
-#[derive(Clone, Debug)]
-pub struct SnapshotResult {
-    id: SnapshotId,
-    has_chunks: bool,
-    outcome: Outcome,
-}
-
-#[derive(Clone, Debug)]
-enum Outcome {
-    Read(Box<SnapshotReader>, SnapshotStep),
-    Encoded(PagePart),
-    Refused(ReadRefusal),
-}
-
-impl SnapshotJob {
-    pub(crate) fn run<Log: SavedLog>(self, log: &Log) -> Result<SnapshotResult, Log::Error> {
-        let outcome = match self.task {
-            Task::Read { mut reader, mut request, access } => {
-                let mut is_permitted = true;
-                let step = reader.read_step(|query| {
-                    request.query = query.clone();
-                    let slice = log.answer_read(&request, &access)?;
-                    is_permitted &= slice.result.as_ref().map_or(true, |result| is_result_permitted(&access, result));
-                    Ok(slice)
-                })?;
-                if is_permitted { Outcome::Read(reader, step) } else { Outcome::Refused(ReadRefusal::Forbidden) }
-            }
-            Task::Encode { page_number, page, plans } => {
-                Outcome::Encoded(PagePart::encode_page(page_number, page, &plans.0))
-            }
-        };
-        Ok(SnapshotResult { id: self.id, has_chunks: self.has_chunks, outcome })
-    }
-
-    /// Returns the result of a job that needs a stripe which is not restored yet.
-    pub fn create_deferral(&self) -> Box<SnapshotResult> {
-        Box::new(SnapshotResult {
-            id: self.id,
-            has_chunks: self.has_chunks,
-            outcome: Outcome::Refused(ReadRefusal::Restoring),
-        })
-    }
-}
-
 #[derive(Debug)]
 struct Snapshot {
     request: ReadRequest,
-    /// `None` while a job has it, and at the end.
-    reader: Option<Box<SnapshotReader>>,
+    reader: SnapshotReader,
     read_page_count: u32,
     decoded_page_count: u32,
     sent_page_count: u32,
@@ -125,6 +61,17 @@ struct Snapshot {
     sent_part_count: u32,
     /// The size of the last part that has a receipt.
     confirmed_part_bytes: u64,
+    /// Whether the last turn has timed out, and no receipt has come since.
+    is_stalled: bool,
+}
+
+#[derive(Debug)]
+struct RunningJob {
+    /// Each with the number that the job's page has in that snapshot.
+    recipients: Vec<(SnapshotId, u32)>,
+    /// Set for a step of a measurement.
+    measuring_reader: Option<SnapshotReader>,
+    may_yield_page: bool,
 }
 
 #[derive(Debug)]
@@ -160,7 +107,7 @@ impl Snapshots {
     }
 
     pub fn handle_result(&mut self, context: &mut Context, roster: &Roster, result: SnapshotResult) {
-        self.0[usize::from(result.has_chunks)].handle_result(context, roster, result);
+        self.0[usize::from(result.id.has_chunks)].handle_result(context, roster, result);
     }
 
     pub fn remove_connection(&mut self, connection: ConnectionId) {
@@ -187,13 +134,13 @@ impl Snapshots {
 struct SnapshotQueue {
     has_chunks: bool,
     snapshots: BTreeMap<SnapshotId, Snapshot>,
-    /// The snapshots that have their reader, and those that have waiting pages, each in the order of service.
+    /// The snapshots whose next step has no job, and those that have waiting pages, each in the order of service.
     read_order: VecDeque<SnapshotId>,
     send_order: VecDeque<SnapshotId>,
     /// Whether the last step that has started is part of a measurement.
     was_measuring: bool,
-    job_count: usize,
-    waiting_bytes: usize,
+    jobs: BTreeMap<JobId, RunningJob>,
+    started_job_count: u64,
     turns: Vec<RunningTurn>,
     plan_caches: BTreeMap<String, PlanCache>,
     /// The newest marker that the plans are free of.
@@ -215,14 +162,15 @@ impl SnapshotQueue {
             return Err(ReadRefusal::Overloaded);
         }
         let snapshot = Snapshot {
-            reader: Some(reader.into()),
             request,
+            reader,
             read_page_count: 0,
             decoded_page_count: 0,
             sent_page_count: 0,
             waiting_pages: BTreeMap::new(),
             sent_part_count: 0,
             confirmed_part_bytes: 0,
+            is_stalled: false,
         };
         self.snapshots.insert(id, snapshot);
         self.read_order.push_back(id);
@@ -246,41 +194,63 @@ impl SnapshotQueue {
         } else if let Some(snapshot) = self.snapshots.get_mut(&id) {
             snapshot.decoded_page_count = snapshot.decoded_page_count.max(receipt.decoded_page_count);
             snapshot.confirmed_part_bytes = snapshot.confirmed_part_bytes.max(part_bytes);
+            snapshot.is_stalled = false;
         }
     }
 
     fn handle_result(&mut self, context: &mut Context, roster: &Roster, result: SnapshotResult) {
-        let SnapshotResult { id: id @ (connection, read_id), outcome, .. } = result;
-        (self.job_count, self.has_changed) = (self.job_count - 1, true);
-        let Some(snapshot) = self.snapshots.get_mut(&id) else { return };
-        match outcome {
-            Outcome::Read(reader, SnapshotStep { stated_size, page }) => {
-                tracing::debug!(?id, stated_size, has_page = page.is_some(), "read a step of a snapshot");
-                if let Some(size) = stated_size {
-                    roster.send_reply(context, connection, ClientReply::Snapshot(read_id, SnapshotReply::Size(size)));
-                }
-                if !reader.is_finished() {
-                    // One measurement ends before the next continues, so that its pages can follow.
-                    self.read_order.insert(if reader.is_measuring() { 0 } else { self.read_order.len() }, id);
-                    snapshot.reader = Some(reader);
-                }
-                let Some(page) = page else { return };
-                let (page_number, collection) = (snapshot.read_page_count, find_collection(&snapshot.request, &page));
-                snapshot.read_page_count += 1;
-                let plans = collection.map(|collection| self.get_plan_cache(collection)).unwrap_or_default();
-                self.start_job(context, roster, id, Task::Encode { page_number, page, plans });
-            }
+        let Some(RunningJob { mut recipients, .. }) = self.jobs.remove(&result.id) else { return };
+        recipients.retain(|(id, _)| self.snapshots.contains_key(id));
+        self.has_changed = true;
+        match result.outcome {
+            Outcome::Read(reader, step) => self.finish_step(context, roster, recipients, &reader, step),
             Outcome::Encoded(page) => {
-                tracing::debug!(?id, page.page_number, page.page_bytes, "encoded a page of a snapshot");
-                self.send_order.extend(snapshot.waiting_pages.is_empty().then_some(id));
-                self.waiting_bytes += page.data.len();
-                snapshot.waiting_pages.insert(page.page_number, page);
+                tracing::debug!(?recipients, page.page_bytes, "encoded a page of a snapshot");
+                for (id, page_number) in recipients {
+                    let snapshot = self.snapshots.get_mut(&id).expect("`recipients` has only existing snapshots");
+                    self.send_order.extend(snapshot.waiting_pages.is_empty().then_some(id));
+                    snapshot.waiting_pages.insert(page_number, PagePart { page_number, ..page.clone() });
+                }
             }
             Outcome::Refused(refusal) => {
-                self.remove_snapshot(id);
-                roster.send_reply(context, connection, ClientReply::Read { read_id, result: Err(refusal) });
+                for (id @ (connection, read_id), _) in recipients {
+                    self.remove_snapshot(id);
+                    roster.send_reply(context, connection, ClientReply::Read { read_id, result: Err(refusal.clone()) });
+                }
             }
         }
+    }
+
+    fn finish_step(
+        &mut self,
+        context: &mut Context,
+        roster: &Roster,
+        mut recipients: Vec<(SnapshotId, u32)>,
+        reader: &SnapshotReader,
+        SnapshotStep { stated_size, page }: SnapshotStep,
+    ) {
+        tracing::debug!(?recipients, stated_size, has_page = page.is_some(), "read a step of a snapshot");
+        recipients.retain(|&(id @ (connection, read_id), _)| {
+            let snapshot = self.snapshots.get_mut(&id).expect("`recipients` has only existing snapshots");
+            if let Some(size) = stated_size {
+                roster.send_reply(context, connection, ClientReply::Snapshot(read_id, SnapshotReply::Size(size)));
+                if !snapshot.accepts_size(size) {
+                    return false;
+                }
+            }
+            snapshot.reader = reader.clone();
+            snapshot.read_page_count += u32::from(page.is_some());
+            if !reader.is_finished() {
+                // One measurement ends before the next continues, so that its pages can follow.
+                self.read_order.insert(if reader.is_measuring() { 0 } else { self.read_order.len() }, id);
+            }
+            true
+        });
+        let (Some(page), Some((id, _))) = (page, recipients.first()) else { return };
+        let collection = find_collection(&self.snapshots[id].request, &page);
+        let plans = collection.map(|collection| self.get_plan_cache(collection)).unwrap_or_default();
+        let job = RunningJob { recipients, measuring_reader: None, may_yield_page: true };
+        self.start_job(context, roster, job, Task::Encode { page, plans });
     }
 
     fn run_due_work(&mut self, context: &mut Context, roster: &Roster, erased_position: WritePosition) {
@@ -298,48 +268,90 @@ impl SnapshotQueue {
         let is_late = |turn: &mut RunningTurn| now > scheduler.get_deadline(turn.id) + MAX_RECEIPT_DELAY;
         for turn in Vec::from_iter(self.turns.extract_if(.., is_late)) {
             scheduler.cancel_turn(now, turn.id);
-            self.snapshots.entry(turn.snapshot_id).and_modify(|snapshot| snapshot.confirmed_part_bytes = 0);
+            if let Some(snapshot) = self.snapshots.get_mut(&turn.snapshot_id) {
+                (snapshot.confirmed_part_bytes, snapshot.is_stalled, self.has_changed) = (0, true, true);
+            }
         }
     }
 
     fn start_reads(&mut self, context: &mut Context, roster: &Roster) {
         let max_job_count = if self.has_chunks { MAX_CHUNK_JOB_COUNT } else { MAX_JOB_COUNT };
-        while self.job_count < max_job_count
-            && let Some(id) = self.take_next_reader()
+        while self.jobs.len() < max_job_count
+            && let Some(first_id) = self.find_next_reader()
         {
-            let snapshot = self.snapshots.get_mut(&id).expect("`read_order` has only existing snapshots");
-            if let (Some(reader), Some(session)) = (snapshot.reader.take(), context.sessions.get(&id.0)) {
-                let task = Task::Read {
-                    reader,
-                    request: snapshot.request.clone().into(),
-                    access: session.peer.access.clone(),
-                };
-                self.start_job(context, roster, id, task);
-            }
+            let Some(access) = context.sessions.get(&first_id.0).map(|session| session.peer.access.clone()) else {
+                self.remove_snapshot(first_id);
+                continue;
+            };
+            let (ids, first) = (self.list_recipients(context, first_id), &self.snapshots[&first_id]);
+            let mut reader = first.reader.clone();
+            ids.iter().for_each(|id| reader.merge_reader(&self.snapshots[id].reader));
+            // A device ignores the last writes of the others' producers.
+            let producers = ids.iter().flat_map(|id| &self.snapshots[id].request.producers).copied().collect();
+            let request = ReadRequest { producers, ..first.request.clone() }.into();
+            let job = RunningJob {
+                recipients: ids.iter().map(|&id| (id, self.snapshots[&id].read_page_count)).collect(),
+                measuring_reader: reader.is_measuring().then(|| reader.clone()),
+                may_yield_page: reader.may_read_page(),
+            };
+            self.was_measuring = reader.is_measuring();
+            self.read_order.retain(|id| !ids.contains(id));
+            self.start_job(context, roster, job, Task::Read { reader: reader.into(), request, access });
         }
     }
 
     /// New snapshots go first. Then measurements and pages alternate, so that the link is busy while others are measured.
-    fn take_next_reader(&mut self) -> Option<SnapshotId> {
-        let find_rank = |(index, id): (usize, &SnapshotId)| {
-            let Snapshot { reader, read_page_count, decoded_page_count, sent_page_count, .. } = &self.snapshots[id];
-            let (is_started, is_measuring) =
-                reader.as_ref().map(|reader| (reader.is_started(), reader.is_measuring()))?;
-            let max_waiting_bytes =
-                if read_page_count == sent_page_count { MAX_WAITING_BYTES } else { MAX_READ_AHEAD_BYTES };
-            let may_read = (is_started && is_measuring)
-                || (*read_page_count < decoded_page_count.saturating_add(PAGE_WINDOW)
-                    && self.waiting_bytes < max_waiting_bytes);
-            may_read.then_some((is_started, is_started && is_measuring == self.was_measuring, index, is_measuring))
+    fn find_next_reader(&self) -> Option<SnapshotId> {
+        let waiting_bytes = self.count_waiting_bytes();
+        let is_due = |id: &&SnapshotId| {
+            let snapshot @ Snapshot { reader, .. } = &self.snapshots[id];
+            let max_bytes = if snapshot.count_unsent_pages() == 0 { MAX_WAITING_BYTES } else { MAX_READ_AHEAD_BYTES };
+            // A snapshot that is being measured for another device joins the next step.
+            let mut measuring_readers = self.jobs.values().filter_map(|job| job.measuring_reader.as_ref());
+            snapshot.is_ready()
+                && (!reader.may_read_page() || waiting_bytes < max_bytes)
+                && !measuring_readers.any(|other| other.has_same_rest(reader))
         };
-        let (.., index, is_measuring) = self.read_order.iter().enumerate().filter_map(find_rank).min()?;
-        self.was_measuring = is_measuring;
-        self.read_order.remove(index)
+        let get_rank = |id: &&SnapshotId| {
+            let reader = &self.snapshots[id].reader;
+            let remaining_count = if reader.is_measuring() { 0 } else { reader.estimate_remaining_records() };
+            (reader.is_started(), reader.is_started() && reader.is_measuring() == self.was_measuring, remaining_count)
+        };
+        self.read_order.iter().filter(is_due).min_by_key(get_rank).copied()
     }
 
-    fn start_job(&mut self, context: &mut Context, roster: &Roster, id: SnapshotId, task: Task) {
-        self.job_count += 1;
-        let effect = StoreEffect::Snapshot(Box::new(SnapshotJob { id, has_chunks: self.has_chunks, task }));
+    /// Returns `first_id` and the snapshots that share its next step. One whose device is slower is left behind.
+    fn list_recipients(&self, context: &Context, first_id: SnapshotId) -> Vec<SnapshotId> {
+        let find_access = |id: &SnapshotId| context.sessions.get(&id.0).map(|session| &session.peer.access);
+        let first = &self.snapshots[&first_id];
+        let can_share = |id: &SnapshotId| {
+            let other = &self.snapshots[id];
+            *id != first_id
+                && other.reader.has_same_rest(&first.reader)
+                && find_access(id) == find_access(&first_id)
+                && other.is_ready()
+                && other.count_unsent_pages() <= first.count_unsent_pages() + 1
+        };
+        let mut ids = Vec::from_iter([first_id].into_iter().chain(self.read_order.iter().copied().filter(can_share)));
+        if ids.iter().all(|id| self.snapshots[id].reader.may_read_page()) {
+            ids.truncate(MAX_PAGE_RECIPIENT_COUNT);
+        }
+        ids
+    }
+
+    /// The pages of a device that has left do not count, because they would stop the others until its connection ends.
+    fn count_waiting_bytes(&self) -> usize {
+        let snapshots = self.send_order.iter().map(|id| &self.snapshots[id]).filter(|snapshot| !snapshot.is_stalled);
+        let encoded_bytes = snapshots.flat_map(|snapshot| snapshot.waiting_pages.values()).map(|page| page.data.len());
+        let page_jobs = self.jobs.values().filter(|job| job.may_yield_page);
+        encoded_bytes.chain(page_jobs.map(|job| job.recipients.len() * EXPECTED_PAGE_BYTES)).sum()
+    }
+
+    fn start_job(&mut self, context: &mut Context, roster: &Roster, job: RunningJob, task: Task) {
+        self.started_job_count += 1;
+        let id = JobId { has_chunks: self.has_chunks, number: self.started_job_count };
+        self.jobs.insert(id, job);
+        let effect = StoreEffect::Snapshot(Box::new(SnapshotJob { id, task }));
         context.emit_effect(Effect::Store { epoch: roster.epoch(), effect });
     }
 
@@ -375,7 +387,6 @@ impl SnapshotQueue {
                 "sent a part of a snapshot"
             );
             snapshot.sent_part_count += 1;
-            self.waiting_bytes -= part.data.len();
             self.send_order.remove(index);
             self.send_order.extend((!snapshot.waiting_pages.is_empty()).then_some(id));
             let turn = context.link.start_turn(context.now, grant, byte_count);
@@ -396,8 +407,7 @@ impl SnapshotQueue {
     }
 
     fn remove_snapshot(&mut self, id: SnapshotId) {
-        let Some(snapshot) = self.snapshots.remove(&id) else { return };
-        self.waiting_bytes -= snapshot.waiting_pages.values().map(|page| page.data.len()).sum::<usize>();
+        self.snapshots.remove(&id);
         self.read_order.retain(|other| *other != id);
         self.send_order.retain(|other| *other != id);
         self.has_changed = true;
@@ -405,6 +415,22 @@ impl SnapshotQueue {
 }
 
 impl Snapshot {
+    fn count_unsent_pages(&self) -> u32 {
+        self.read_page_count - self.sent_page_count
+    }
+
+    /// Returns whether the device can take what the next step yields.
+    fn is_ready(&self) -> bool {
+        !self.reader.may_read_page()
+            || (!self.is_stalled && self.read_page_count < self.decoded_page_count.saturating_add(PAGE_WINDOW))
+    }
+
+    /// Returns whether the device has space for a snapshot of `size`.
+    fn accepts_size(&self, size: u64) -> bool {
+        let Query::Snapshot(query) = &self.request.query else { return true };
+        query.size_limits.is_none_or(|limits| size <= limits.max_bytes)
+    }
+
     /// Removes up to `max_bytes` from the first waiting page.
     fn take_part(&mut self, max_bytes: usize) -> PagePart {
         let (number, mut part) = self.waiting_pages.pop_first().expect("a snapshot in `send_order` has a waiting page");
