@@ -4,7 +4,7 @@ use pallas_codec::entry::{Operation, WriteId};
 use pallas_device_core::{ClientError, Consistency, Read, ReadValue, SubscriptionStatus};
 use pallas_model::index::validate_aggregation;
 use pallas_wire::collection::INDEX_COLLECTION;
-use pallas_wire::compatibility::FormatLevel;
+use pallas_wire::compatibility::{FormatLevel, Release};
 use pallas_wire::index::{IndexCondition, IndexCursor, IndexDefinition};
 use pallas_wire::query::{Query, QueryError, Selection};
 use pallas_wire::totals::{Aggregation, GroupTotals, TotalsQuery};
@@ -12,14 +12,13 @@ use pallas_wire::write::Change;
 
 use super::reads::report_unexpected_answer;
 use super::{Answer, Device, ListOptions, RecordPage, create_key};
+use crate::runtime::Engine;
 
 impl Device {
     /// Declares or replaces an index for the whole site. The definition is a write like any other.
     pub async fn define_index(&self, name: &str, definition: &IndexDefinition) -> Result<WriteId, ClientError> {
-        let format_level = self.call_engine(|engine| Ok(engine.machine.acceptor().find_format_level())).await?;
-        if definition.has_several_fields() && format_level.is_some_and(|level| level < FormatLevel::V0_5) {
-            let message = "an index on several fields needs format level 5; run `pallas site upgrade`";
-            return Err(ClientError::InvalidRequest(message.into()));
+        if definition.has_several_fields() {
+            self.require_format_level_5("an index on several fields").await?;
         }
         let value = serde_json::to_vec(definition).expect("an index definition has only strings");
         self.submit_write(vec![Change::new(create_key(INDEX_COLLECTION, name), Operation::Put, value)], None).await
@@ -91,6 +90,20 @@ impl Device {
 
     pub async fn list_subscriptions(&self) -> Result<Vec<SubscriptionStatus>, ClientError> {
         self.call_engine(|engine| Ok(engine.machine.list_subscriptions())).await
+    }
+
+    /// Fails if the site is known to have a lower level. A new site's is unset until after its devices are online.
+    pub(super) async fn require_format_level_5(&self, feature: &str) -> Result<(), ClientError> {
+        let list_levels = |engine: &mut Engine| {
+            let acceptor = engine.machine.acceptor();
+            Ok([acceptor.find_format_level(), acceptor.get_server_release().map(Release::get_format_level)])
+        };
+        let mut levels = self.call_engine(list_levels).await?.into_iter().flatten();
+        if levels.any(|level| level != FormatLevel::UNSET && level < FormatLevel::V0_5) {
+            let message = format!("{feature} needs format level 5; run `pallas site upgrade`");
+            return Err(ClientError::InvalidRequest(message));
+        }
+        Ok(())
     }
 
     async fn set_subscription(
