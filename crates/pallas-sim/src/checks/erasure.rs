@@ -25,7 +25,9 @@ pub(crate) fn is_erasable(key: &RecordKey) -> bool {
 
 /// Yields each marker of `log` with each key that it erases.
 pub(crate) fn iter_markers(log: &[LogEntry]) -> impl Iterator<Item = (&RecordKey, &LogEntry)> {
-    let is_marker = |entry: &LogEntry| entry.key.collection == ERASURE_COLLECTION && entry.operation == Operation::Put;
+    let is_marker = |entry: &LogEntry| {
+        entry.key.collection == ERASURE_COLLECTION && entry.operation == Operation::Put && entry.outcome.is_effective()
+    };
     log.iter().enumerate().filter(move |(_, entry)| is_marker(entry)).flat_map(|(index, marker)| {
         let deletions = log[..index].iter().rev().take_while(|entry| entry.write_id == marker.write_id);
         deletions.map(move |deletion| (&deletion.key, marker))
@@ -87,7 +89,7 @@ pub(crate) struct ErasureMonitor {
 }
 
 impl ErasureMonitor {
-    fn get_owning_record<'a>(&'a self, key: &'a RecordKey) -> &'a RecordKey {
+    pub(super) fn get_owning_record<'a>(&'a self, key: &'a RecordKey) -> &'a RecordKey {
         self.owning_records.get(key).unwrap_or(key)
     }
 
@@ -134,7 +136,7 @@ impl ErasureMonitor {
         &self,
         environment: &mut Environment,
         log: &[LogEntry],
-        is_erasable: impl Fn(&LogEntry, &RecordKey) -> bool,
+        is_erasable: impl Fn(&LogEntry) -> bool,
     ) {
         let Some((deletion, earlier)) = log.split_last() else { return };
         let record = self.get_owning_record(&deletion.key);
@@ -143,7 +145,8 @@ impl ErasureMonitor {
         let description = format_args!("no erasure explains the server's {deletion:?}");
         environment.require(Check::ErasedForGood, is_ordered, description);
         let mut values = earlier.iter().filter(|entry| entry.key == deletion.key && !entry.value.is_empty());
-        let later = values.find(|entry| !self.may_precede_erasure(entry) && !is_erasable(entry, record));
+        let later = values
+            .find(|entry| deletion.outcome.is_effective() && !self.may_precede_erasure(entry) && !is_erasable(entry));
         let description = format_args!("{later:?} follows each erasure of {}, but is erased", record.id);
         environment.require(Check::ErasedForGood, later.is_none(), description);
     }
@@ -195,9 +198,10 @@ impl ErasureMonitor {
     /// Returns false if a write that `is_own` to `log` has created the record of `entry` again after an erasure, and no
     /// erasure follows `entry` in time.
     pub(super) fn may_be_erased(&self, log: &[LogEntry], entry: &LogEntry, is_own: impl Fn(WriteId) -> bool) -> bool {
-        let earlier_markers = iter_markers(&log[..entry.position.0 as usize]).filter(|(key, _)| **key == entry.key);
+        let record = self.get_owning_record(&entry.key);
+        let earlier_markers = iter_markers(&log[..entry.position.0 as usize]).filter(|(key, _)| *key == record);
         let Some((_, marker)) = earlier_markers.last() else { return true };
-        let mut later = log[marker.position.0 as usize..].iter().filter(|other| other.key == entry.key);
+        let mut later = log[marker.position.0 as usize..].iter().filter(|other| other.key == *record);
         let creation = later.find(|other| other.outcome.is_effective() && other.operation == Operation::Put);
         self.may_precede_erasure(entry) || creation.is_some_and(|creation| !is_own(creation.write_id))
     }

@@ -254,6 +254,12 @@ impl History {
 
     /// Returns whether salvage has generated `entry`.
     fn append_entry(&mut self, environment: &mut Environment, epoch: Epoch, entry: &LogEntry, is_erased: bool) -> bool {
+        let LogEntry { position, write_id, key, operation, outcome, .. } = entry;
+        let (epoch_summary, size) = (Summary(&epoch), entry.value.len());
+        environment.print_trace(format_args!(
+            "{epoch_summary} logs {} {:?}-{} {operation:?} {}/{:?}, {size} bytes, {outcome:?}",
+            position.0, write_id.producer, write_id.sequence, key.collection, key.id
+        ));
         let entries = self.get_entries(epoch.branch());
         let first_key = entries
             .iter()
@@ -350,8 +356,8 @@ impl History {
             .all(|other| other.write_id == entry.write_id && other.key.collection != ERASURE_COLLECTION);
         environment.require(Check::SavedExactlyOnce, is_once, format_args!("{entry:?} is logged twice"));
         if entry.key.collection != ERASURE_COLLECTION {
-            self.erasures.check_attachment_erasure(environment, log, |erased, record| {
-                self.has_missed_erasure(erased.write_id, record)
+            self.erasures.check_attachment_erasure(environment, log, |erased| {
+                self.may_be_erased_by_salvage(epoch.branch(), erased)
             });
         }
     }

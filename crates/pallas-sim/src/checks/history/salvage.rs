@@ -105,10 +105,9 @@ impl History {
         let description = format_args!("the correction {entry:?} is logged twice, or has a new key");
         environment.require(Check::SavedExactlyOnce, is_once && is_known, description);
         self.erasures.check_erased_positions(environment, &log.entries, entry, |erased| {
-            self.may_be_covered(branch, erased)
+            self.may_be_erased_by_salvage(branch, erased)
                 // A purge precedes its marker, which its first branch may have appended without a quorum.
                 || self.erasures.iter_later_unserved_erasures(erased).any(|id| has_origin(&log.entries, id))
-                || self.has_missed_erasure(erased.write_id, &erased.key)
                 || log.first_indexes.contains_key(&derive_write_id(erased.write_id, &erased.key))
         });
         let Some(number) = parse_number(&entry.value).filter(|_| !is_reserved) else { return };
@@ -165,19 +164,25 @@ impl History {
         self.replaced_positions.extend(replaced_positions);
     }
 
+    pub(super) fn may_be_erased_by_salvage(&self, branch: BranchId, entry: &LogEntry) -> bool {
+        self.may_be_covered(branch, entry)
+            || self.has_missed_erasure(entry.write_id, self.erasures.get_owning_record(&entry.key))
+    }
+
     /// Returns whether `entry` is an own write of `branch` that a later salvaged marker could have erased with its record.
     fn may_be_covered(&self, branch: BranchId, entry: &LogEntry) -> bool {
         let (log, is_own) = (self.get_entries(branch), |id| self.is_own_write(branch, id));
+        let record = self.erasures.get_owning_record(&entry.key);
         // A purge precedes its marker, and follows the origin of that marker.
         let is_salvaged_marker = |(&id, key): (&WriteId, &RecordKey)| {
             let index = self.logs[&branch].first_indexes.get(&id);
-            *key == entry.key
+            key == record
                 && self.is_logged_elsewhere(branch, id)
                 && index.map_or_else(|| has_origin(log, id), |&index| index as u64 >= entry.position.0)
         };
         is_own(entry.write_id)
             && self.erasures.marker_writes.iter().any(is_salvaged_marker)
-            && self.erasures.may_be_erased(log, entry, |id| is_own(id) && !self.has_missed_erasure(id, &entry.key))
+            && self.erasures.may_be_erased(log, entry, |id| is_own(id) && !self.has_missed_erasure(id, record))
     }
 
     /// Returns a value of `branch` that a marker which it has salvaged must erase, and that is not erased (rule E7).
@@ -199,7 +204,7 @@ impl History {
         }))
     }
 
-    pub(super) fn has_missed_erasure(&self, write_id: WriteId, key: &RecordKey) -> bool {
+    fn has_missed_erasure(&self, write_id: WriteId, key: &RecordKey) -> bool {
         let mut markers = self.erasures.marker_writes.iter();
         markers.any(|(&marker_id, erased)| erased == key && self.has_missed_marker(write_id, marker_id))
     }
