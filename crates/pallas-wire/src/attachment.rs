@@ -84,10 +84,12 @@ pub fn create_descriptor_prefix(collection: &str, id: &str) -> String {
     format!("{collection}\0{}/", &Hash::compute(id.as_bytes()).to_string()[..32])
 }
 
-/// Returns the part of a descriptor's id that [`create_descriptor_prefix`] has made.
-pub fn get_descriptor_prefix(key: &RecordKey) -> Option<&str> {
-    let start = key.id.find('\0').filter(|_| key.collection == ATTACHMENT_COLLECTION)?;
-    Some(&key.id[..=start + key.id[start..].find('/')?])
+/// For a descriptor or a placeholder, returns the descriptor's key up to the end of [`create_descriptor_prefix`].
+pub fn find_descriptor_prefix(key: &RecordKey) -> Option<RecordKey> {
+    let start =
+        key.id.find('\0').filter(|_| matches!(&*key.collection, ATTACHMENT_COLLECTION | PLACEHOLDER_COLLECTION))?;
+    let id = key.id[..=start + key.id[start..].find('/')?].into();
+    Some(RecordKey { collection: ATTACHMENT_COLLECTION.into(), id })
 }
 
 pub fn is_progress_key(key: &RecordKey) -> bool {

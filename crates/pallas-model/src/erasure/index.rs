@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use pallas_codec::entry::{LogEntry, Operation, RecordKey, WriteId, WritePosition};
-use pallas_wire::attachment::get_descriptor_prefix;
+use pallas_wire::attachment::find_descriptor_prefix;
 use pallas_wire::erasure::{BranchPosition, ErasureMarker, hash_key};
 use pallas_wire::ids::{BranchId, is_same_branch};
 
@@ -111,10 +111,9 @@ impl ErasureIndex {
         if self.is_empty() { None } else { self.erasures.get(&hash_key(key)).map(Arc::as_ref) }
     }
 
-    /// Returns the newest erasure of the record that the descriptor `key` belongs to.
+    /// Returns the newest erasure of the record that the descriptor or placeholder `key` belongs to.
     pub fn find_owner_erasure(&self, key: &RecordKey) -> Option<&Erasure> {
-        let prefix = RecordKey { id: get_descriptor_prefix(key)?.into(), collection: key.collection.clone() };
-        self.erasures.get(self.owner_digests.get(&hash_key(&prefix))?).map(Arc::as_ref)
+        self.erasures.get(self.owner_digests.get(&hash_key(&find_descriptor_prefix(key)?))?).map(Arc::as_ref)
     }
 
     /// Returns whether the entry of `key` at `position` is erased, or the state with that version.

@@ -150,7 +150,7 @@ impl<'a, S: QuerySource + ?Sized> ErasurePlanner<'a, S> {
                 let history = self.read_history(&key)?;
                 published.extend(history.iter().filter_map(find_selected_upload));
                 let is_reused = history.iter().any(|entry| entry.position > end && !entry.value.is_empty());
-                descriptor_keys.extend((!is_reused).then_some(key));
+                descriptor_keys.extend((!is_reused).then_some((key, end)));
             }
         }
         let collections = BTreeSet::from_iter(records.keys().map(|key| &*key.collection));
@@ -160,7 +160,12 @@ impl<'a, S: QuerySource + ?Sized> ErasurePlanner<'a, S> {
                 || collections.contains(get_owning_collection(upload))
                     && self.read_history(upload)?.iter().any(|entry| find_selected_upload(entry).is_some()))
         })?;
-        descriptor_keys.into_iter().try_for_each(|key| self.add_key(&mut plan, key).map(drop))?;
+        for (key, end) in descriptor_keys {
+            // The record may have a new attachment of that name by the time that a survey's marker is logged.
+            if self.add_key(&mut plan, key.clone())? > 0 && end <= plan.planned_position {
+                plan.preconditions.insert(key.clone(), self.read_version(&key)?);
+            }
+        }
         Ok(plan)
     }
 
@@ -174,8 +179,7 @@ impl<'a, S: QuerySource + ?Sized> ErasurePlanner<'a, S> {
                 return Ok(false);
             }
             let Some(last) = self.read_history(upload)?.pop() else { return Ok(false) };
-            let state = self.log.read_key_state(upload, self.log.get_last_position())?.to_record();
-            preconditions.insert(upload.clone(), state.map(|state| state.version).unwrap_or_default());
+            preconditions.insert(upload.clone(), self.read_version(upload)?);
             if last.operation == Operation::Delete && last.outcome.is_effective() {
                 return Ok(true);
             }
@@ -283,6 +287,12 @@ impl<'a, S: QuerySource + ?Sized> ErasurePlanner<'a, S> {
     fn find_deletion(&self, key: &RecordKey) -> Result<Option<LogEntry>, S::Error> {
         let position = self.log.read_key_state(key, self.log.get_last_position())?.get_deletion_position();
         position.and_then(|position| self.log.scan_history(key, WritePosition(position.0 - 1)).next()).transpose()
+    }
+
+    /// Returns 0 for a missing record.
+    fn read_version(&self, key: &RecordKey) -> Result<WritePosition, S::Error> {
+        let state = self.log.read_key_state(key, self.log.get_last_position())?.to_record();
+        Ok(state.map(|state| state.version).unwrap_or_default())
     }
 
     fn has_marker(&self, key: &RecordKey) -> bool {

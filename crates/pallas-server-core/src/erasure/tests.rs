@@ -1,11 +1,11 @@
-//! What is erased by its age.
+//! What is erased by its age, and by a survey.
 
 use pallas_codec::entry::{Operation, ProducerId, WriteId};
-use pallas_wire::erasure::ErasureTarget;
+use pallas_wire::erasure::{ErasureMarker, ErasureReason, ErasureTarget};
 use pallas_wire::write::Change;
 
 use super::test_log::{TestLog, create_key, create_photo, create_photo_changes};
-use super::{AgeContext, ErasurePlanner};
+use super::{AgeContext, ErasurePlanner, survey_erasures};
 
 fn create_visit() -> Vec<Change> {
     vec![Change::new(create_key("visit"), Operation::Put, "{}")]
@@ -38,6 +38,20 @@ fn create_deletion(witnesses: &[&str]) -> TestLog {
     save_visits(&mut log, 0, witnesses);
     save_visits(&mut log, 100, &["ana", "ben"]);
     log
+}
+
+#[test]
+fn a_survey_keeps_an_attachment_that_is_saved_between_its_plan_and_its_marker() {
+    let mut log = TestLog::default();
+    log.save_patient("old");
+    log.save_changes(ErasureMarker::create_changes("marker".into(), ErasureReason::Record, &[create_key("1")]));
+    let Ok(survey) = survey_erasures(&log.entries[..], Default::default(), [0; 32]);
+
+    log.save_patient("new");
+    log.append_writes(&survey.writes);
+    log.run_survey();
+
+    assert!(log.has_patient("new") && !log.has_text("bytes of old"));
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use pallas_codec::entry::{LogEntry, Operation, RecordKey, WriteId, WritePosition};
 use pallas_model::erasure::WriteFilter;
-use pallas_wire::attachment::{Attachment, get_descriptor_prefix, get_progress_id};
+use pallas_wire::attachment::{Attachment, find_descriptor_prefix, get_progress_id};
 use pallas_wire::collection::{CHUNK_COLLECTION, ERASURE_COLLECTION, ORIGIN_COLLECTION, is_reserved_collection};
 use pallas_wire::erasure::{BranchPosition, ErasureMarker, ErasureReason, hash_key};
 use pallas_wire::ids::{BranchId, is_same_branch};
@@ -117,10 +117,7 @@ impl LoggedErasures {
 
     /// Returns the digest of the key whose markers apply to `change`.
     fn get_owner_digest(&self, change: &Change) -> u64 {
-        let find_prefix_owner = || {
-            let prefix = RecordKey { id: get_descriptor_prefix(&change.key)?.into(), ..change.key.clone() };
-            self.owner_digests.get(&hash_key(&prefix)).copied()
-        };
+        let find_prefix_owner = || self.owner_digests.get(&hash_key(&find_descriptor_prefix(&change.key)?)).copied();
         let record_digest = find_record_key(&change.key, &change.value).map(|key| hash_key(&key));
         record_digest.or_else(find_prefix_owner).unwrap_or_else(|| hash_key(&change.key))
     }

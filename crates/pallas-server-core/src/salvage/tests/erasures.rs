@@ -178,6 +178,20 @@ fn an_erasure_removes_only_its_record_from_a_salvaged_batch() {
 }
 
 #[test]
+fn the_salvaged_completion_of_an_erased_upload_has_no_effect() {
+    let (mut log, mut branch, fork_position) = create_fork();
+    let mut changes = Vec::from(crate::erasure::test_log::create_photo_changes("late"));
+    changes.insert(2, Change::new(create_photo("late").key.create_placeholder_key(), Delete, ""));
+    let completion = branch.save_changes(changes);
+    log.erase_patient();
+
+    salvage_branch(&mut log, &branch, fork_position);
+
+    let entries = log.entries.iter().filter(|entry| entry.write_id == completion);
+    assert_eq!(Vec::from_iter(entries.map(|entry| entry.outcome)), [pallas_codec::entry::Outcome::Erased; 4]);
+}
+
+#[test]
 fn an_erasure_covers_a_salvaged_photo_that_was_imported() {
     let (mut log, mut branch, fork_position) = create_fork();
     branch.import_photo("imported");
