@@ -19,6 +19,8 @@ use crate::membership::roster::Roster;
 const MEMBER_LIFETIME: Duration = Duration::from_secs(10);
 const ACTIVE_LIFETIME: Duration = Duration::from_secs(300);
 const IDLE_LIFETIME: Duration = Duration::from_secs(3600);
+/// Below this rate a slow member hardly delays anything, and its probes would be most of the site's traffic.
+const MIN_BUSY_REQUESTS_PER_SECOND: f64 = 2.0;
 /// A probe that yields no conclusive sample is repeated after this long, and from the third time on after twice as long.
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// An unmeasured device may be slow, so it gets a short probe first, unless this many in a row have been fast.
@@ -87,13 +89,14 @@ impl LinkProber {
             Some(time) if now - time < SLOW_PULL_LIFETIME => SLOW_RESTORING_SHARE,
             _ => RESTORING_SHARE,
         };
+        let is_busy = context.link.scheduler.shares.request_rate.get_per_second(now) >= MIN_BUSY_REQUESTS_PER_SECOND;
         let mut due_devices = Vec::new();
         for (holder, device) in context.presence.iter().filter(|(_, device)| device.is_eligible()) {
             let (state, is_member) =
                 (self.devices.entry(device.member).or_default(), ensemble.contains(&device.member));
             let lifetime = match (is_member, is_serving) {
-                (true, true) => MEMBER_LIFETIME,
-                (true, false) => ACTIVE_LIFETIME,
+                (true, true) if is_busy || costs.is_slow(holder) => MEMBER_LIFETIME,
+                (true, _) => ACTIVE_LIFETIME,
                 (_, true) if state.is_active => ACTIVE_LIFETIME,
                 (_, true) => IDLE_LIFETIME,
                 (_, false) if costs.get_cost(holder).get_ratio(costs.base_cost()) > MIN_UNUSED_COST_RATIO => {

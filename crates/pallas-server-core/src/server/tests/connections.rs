@@ -8,6 +8,23 @@ use crate::ServerState::Serving;
 const DEVICE_COUNT: usize = 7;
 
 #[test]
+fn ensemble_members_are_probed_often_only_while_clients_are_busy() {
+    let mut cluster = Cluster::start_site(7);
+    cluster.run_for_seconds(40);
+    let member = cluster.list_ensemble(0)[1];
+    let mut count_probes = |reads_per_second: usize| {
+        let start_bytes = cluster.byte_counts[&member];
+        for _ in 0..60 {
+            (0..reads_per_second).for_each(|_| cluster.send_read((member + 1) % 7, true));
+            cluster.run_for_seconds(1);
+        }
+        (cluster.byte_counts[&member] - start_bytes) as u64 / pallas_wire::airtime::LONG_SAMPLE_BYTES
+    };
+    assert_eq!(count_probes(0), 0);
+    assert!(count_probes(5) >= 5);
+}
+
+#[test]
 fn a_spare_rebuilds_although_each_side_takes_another_connection_for_the_newer() {
     let mut cluster = Cluster::start_site(DEVICE_COUNT as u8);
     let sealed = cluster.save_write(0);
