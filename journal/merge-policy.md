@@ -54,16 +54,35 @@ The real store holds 365 MB at the worst point of that cycle, which agrees with 
   fragments each, a new stripe has 72 holders and can never reach that, so small merges stayed staged and blocked the larger
   ones. The requirement now ends at the margin of the target holder count, to which narrowing may reduce any stripe anyway.
 
-## Not built: a full merge by key range
+## A full merge by key range
 
-A full merge still builds and places the whole history in one job, and starts again after a restart. At 100 GB that is 15 minutes of five cores, and 7 GB of fragments.
+A full merge built and placed the whole history in one job, and started again after a restart. At 100 GB that was 15 minutes of five cores, and 7 GB of fragments.
 
-The smallest design found needs no new manifest. An erasure already rewrites one segment in committed steps, under two dictionaries. A step of a merge would replace a run of the
-base's blocks with blocks that also have the newer segments' entries of those keys. The base keeps its positions until the last step, which extends them and drops the newer
-segments. The blocks' metadata names the target position, so a successor can continue.
+| Option | Result |
+|---|---|
+| Keep the staged result across epochs, and extend it | Not built. The devices would hold two copies until the end |
+| Blocks of the base absorb the newer entries of their keys, and the newer segments stay until the end | Not built. Such a block has entries beyond its segment, which scans, receipts and snapshots must hide, and an erasure must still find |
+| Join the inputs into one segment whose blocks overlap, then encode one key range in each step | Chosen. Each entry is stored once after every step, and a step is staged like one of a rekey. The manifest is unchanged |
 
-What stands in the way is that such blocks have entries beyond their segment:
+A step ends with a block. Each other block that crosses that key is encoded again without the part before it. What is left is every block from the first that overlaps another or needs an
+older dictionary. The steps keep erased values, because a survey that finds none would not check the new dictionary.
 
-- `Segment` must hide them from scans, receipts, snapshots, index runs and its check of completeness. A server of 0.4 would refuse the segment, so it needs format level 5.
-- The erasure survey must still find them, or an erased value would survive in the base.
-- Training reads the whole history before the first step, and would start again after a restart.
+`measure_store load --history-bytes 6GB --indexes`, then `full-merge` on 4 cores, one run each. The machine was shared, so only processor time counts:
+
+| | At once | By key range, in steps of 6.5 MB |
+|---|--:|--:|
+| Stored before; after | 104.0; 97.71 MB | 104.0; 97.72 MB |
+| Largest stored size, with the staged result | 201.7 MB | 130 MB |
+| Largest that a rebuild pulls | 104.0 MB | 119.3 MB |
+| Processor time | 273 core-s | 314 core-s |
+| The most that a restart wastes | 273 core-s | 122 core-s in the first step, then 21 |
+| Peak memory | 0.82 GB | 0.84 GB |
+
+The extra time is the remainders: up to 3.8 MB in a step, whatever its size. A server's steps have at least 64 MiB.
+
+What it costs:
+
+- The new dictionary is listed from the first step, and the old ones until the last. A rebuild in between pulls up to 15% more, and holds both in memory.
+- The first step trains on the whole history, and starts again after a restart.
+- An erasure in the segment first finishes the merge. Checking each dictionary instead would read the whole segment in every step.
+- Each step waits until it is as durable as what it replaces. On a small site that can take a shift each time.

@@ -60,6 +60,11 @@ A list of 5 records behind 100,000 deleted ones took 460 ms of the server's CPU 
 and each later one 0.5 to 2 ms, as behind 10,000. Two of about twenty runs measured 5.4 ms. Both
 fell into the merges that start 30 s into an epoch, whose 0.5 to 0.9 cores count toward the same process.
 
+## Traffic of a quiet site
+
+A write with its seal took 17 kB on 7 voters, but two of three samples of 5 s had 105 kB. The server probed each ensemble member with 12 kB every 10 s, even without any request. The
+one sample without probes sometimes had a merge of 21 kB, which looked like growth with the number of revoked devices. Below 2 requests a second, a fast member is now probed every 5 minutes.
+
 ## What remains
 
 - These finish the scan in one transaction if they need it: a deletion or a page of a first load in the first second after a start,
