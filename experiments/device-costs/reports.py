@@ -15,7 +15,7 @@ from typing import Any
 from measure import BATCH_SIZE, check_code, measure_call
 
 from local_site import Node, wait_until
-from support import FAST_SEAL, Site, generate_text
+from support import FAST_SEAL, Site, check_equal, generate_text
 
 RECORD_COUNT = int(os.environ.get("RECORD_COUNT", "200000"))
 NOTE_BYTES = int(os.environ.get("NOTE_BYTES", "100"))
@@ -121,7 +121,7 @@ def main() -> None:
             file.writelines(json.dumps({"id": key, **value}) + "\n" for key, value in records.items())
         site.run_command("import", "--data-dir", server.data_directory, site.root / "lots.ndjson")
         index = {"collection": "lots", "field": ["ward", "status", "date"]}
-        check_code(writer.send_request("PUT", "/v1/indexes/list?wait=saved", index)[0])
+        check_equal("status of the index", 200, writer.send_request("PUT", "/v1/indexes/list?wait=saved", index)[0])
         phone = site.create_device("phone", "2GB").start()
         print("| Request | Hold, ms | Total, ms |\n|---|--:|--:|")
         measure_online_calls(site, phone, records)
