@@ -70,7 +70,9 @@ impl Device {
                 let data = (length == 0 || self.has_fragment(id)).then(|| create_placeholder(length as usize));
                 HolderResponse::Data { request_id, data }
             }
-            HolderRequest::ComputeDigests { .. } => unreachable!("this simulator has only the default restore policy"),
+            HolderRequest::ComputeDigests { .. } | HolderRequest::ReadRows { .. } => {
+                unreachable!("this simulator has only the default restore policy")
+            }
             HolderRequest::Pad { length } => HolderResponse::Padding(create_placeholder(length.into())),
             HolderRequest::Delete { floor, ids } => {
                 for id in ids {

@@ -55,7 +55,7 @@ impl Workspace {
         match work {
             Work::ListStripes => WorkOutput::Listed(Default::default()),
             Work::VerifyStripe(hash) => WorkOutput::Verified(hash),
-            Work::InstallSegments(_) => WorkOutput::Done,
+            Work::InstallSegments(_) | Work::SetOutlineWriting(_) => WorkOutput::Done,
             Work::RetainStripes(hashes) => {
                 self.stripe_sizes.retain(|hash, _| hashes.contains(hash));
                 self.payloads.retain(|hash, _| hashes.contains(hash));
@@ -82,7 +82,7 @@ impl Workspace {
                 WorkOutput::Built { attachment_count: 0, stripes: stripes.collect(), raw_bytes: 0 }
             }
             Work::EncodeFragments { hash, data_count, indexes } => {
-                let content = StripeContent { hash, size: self.stripe_sizes[&hash] };
+                let content = StripeContent { outline_size: 0, hash, size: self.stripe_sizes[&hash] };
                 let fragment_size = Stripe::new(content, data_count, Vec::new()).fragment_size();
                 WorkOutput::Encoded { hash, fragments: vec![create_placeholder(fragment_size as usize); indexes.len()] }
             }
@@ -95,7 +95,11 @@ impl Workspace {
 
     fn create_stripe(&mut self, size: u64) -> StripeContent {
         self.created_count += 1;
-        let content = StripeContent { hash: Hash::compute(&self.created_count.to_le_bytes()), size: size as u32 };
+        let content = StripeContent {
+            outline_size: 0,
+            hash: Hash::compute(&self.created_count.to_le_bytes()),
+            size: size as u32,
+        };
         self.stripe_sizes.insert(content.hash, content.size);
         content
     }

@@ -99,6 +99,8 @@ pub enum StoreEffect {
         writes: Vec<AdmittedWrite>,
     },
     FindReceipts(ReceiptLookup),
+    /// Fetch what applying these offered writes will read, if the disk lacks it (rule S12). It may run in any order.
+    FetchRecords(RecordFetch),
     /// Encode a bundle, and read ahead what applying `writes` will need. It may run in any order.
     PrepareBundle {
         number: u64,
@@ -144,6 +146,8 @@ pub enum StoreEvent {
         lookup: ReceiptLookup,
         receipts: Vec<Receipt>,
     },
+    /// Has those first writes of a [`StoreEffect::FetchRecords`] whose records are now durable on this server.
+    RecordsFetched(RecordFetch),
     BundlePrepared {
         number: u64,
         encoded: Bytes,
@@ -157,7 +161,7 @@ pub enum StoreEvent {
         connection: ConnectionId,
         decoded: Option<(Vec<Envelope>, DecodedBlock)>,
     },
-    /// The answer needs a stripe of an attachment that is not restored yet.
+    /// The answer needs data that is not restored yet.
     ReadDeferred {
         connection: ConnectionId,
         read_id: u64,
@@ -171,6 +175,27 @@ pub enum StoreEvent {
     Snapshot(Box<SnapshotResult>),
 }
 
+/// Consecutive writes of one source.
+#[derive(Clone, Debug)]
+pub struct RecordFetch {
+    pub(crate) source: Source,
+    pub writes: Vec<AdmittedWrite>,
+}
+
+impl StoreEffect {
+    /// Returns the event that ends this effect while its data is only on the devices, unless it has to wait for that.
+    pub fn create_deferral(&self) -> Option<StoreEvent> {
+        match self {
+            Self::Answer { connection, request, .. } => {
+                Some(StoreEvent::ReadDeferred { connection: *connection, read_id: request.read_id })
+            }
+            Self::Snapshot(job) => Some(StoreEvent::Snapshot(job.create_deferral())),
+            Self::FetchRecords(fetch) => Some(StoreEvent::RecordsFetched(RecordFetch { writes: Vec::new(), ..*fetch })),
+            _ => None,
+        }
+    }
+}
+
 /// A search for the receipts of `write_ids`. The driver returns it unchanged.
 #[derive(Clone, Debug)]
 pub struct ReceiptLookup {
@@ -180,8 +205,8 @@ pub struct ReceiptLookup {
 
 #[derive(Clone, Debug)]
 pub(crate) enum LookupPurpose {
-    /// A device asks which of its writes are saved.
-    Inquiry(ConnectionId),
+    /// A device asks which of its writes are saved. Without gaps, it offers those again that get no receipt.
+    Inquiry { connection: ConnectionId, may_have_gaps: bool },
     /// A device has offered writes whose sequences the log has passed.
     Duplicates { source: Source, writes: Vec<crate::service::OfferedWrite> },
 }

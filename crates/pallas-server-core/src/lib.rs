@@ -29,7 +29,7 @@ mod succession;
 mod tail;
 
 pub use self::config::{GenesisState, ServerConfig};
-pub use self::effect::{Effect, Event, ReceiptLookup, StopReason, StoreEffect, StoreEvent};
+pub use self::effect::{Effect, Event, ReceiptLookup, RecordFetch, StopReason, StoreEffect, StoreEvent};
 pub use self::membership::presence::BackupRecord;
 pub use self::saved_log::{SavedLog, run_store_effect};
 pub use self::server::{AdministrationError, Server};

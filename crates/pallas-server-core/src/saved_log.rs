@@ -11,10 +11,10 @@ use pallas_wire::collection::ENROLMENT_COLLECTION;
 use pallas_wire::identity::Access;
 use pallas_wire::query::{MAX_PAGE_ITEMS, Query, QueryAnswer, QueryResult, SortOrder};
 use pallas_wire::system_record::Enrolment;
-use pallas_wire::write::{AdmittedWrite, Receipt};
+use pallas_wire::write::{AdmittedWrite, Receipt, Write};
 
 use crate::bundle::{decode_bundle, encode_bundle};
-use crate::effect::{StoreEffect, StoreEvent};
+use crate::effect::{LookupPurpose, ReceiptLookup, StoreEffect, StoreEvent};
 use crate::service::FrameJob;
 
 /// A server's log of saved writes.
@@ -36,6 +36,26 @@ pub trait SavedLog {
 
     /// Caches the records that applying `writes` will read.
     fn prefetch_records(&self, _writes: &[AdmittedWrite]) {}
+
+    /// Returns whether `error` says that a read needs data which is only on the devices so far (rule S12).
+    fn is_pending(_error: &Self::Error) -> bool {
+        false
+    }
+
+    /// Requests every version of the records of `writes` that is only on the devices. Succeeds once none is.
+    fn fetch_versions(&self, _writes: &[AdmittedWrite]) -> Result<(), Self::Error> {
+        Ok(())
+    }
+
+    /// Requests all that applying `writes` may read. Returns how many of the first lack nothing, unless that is none.
+    fn fetch_records(&self, writes: &[AdmittedWrite]) -> Result<usize, Self::Error> {
+        Ok(writes.len())
+    }
+
+    /// Returns the receipt of `write`, if the entries of its own records show it.
+    fn find_receipt_by_keys(&self, _write: &Write) -> Result<Option<Receipt>, Self::Error> {
+        Ok(None)
+    }
 
     /// Returns an empty dictionary. One that bundles share encodes them faster.
     fn get_bundle_dictionary(&self) -> Arc<Dictionary> {
@@ -61,6 +81,8 @@ pub fn run_store_effect<Log: SavedLog>(log: &mut Log, effect: StoreEffect) -> Re
     Ok(match effect {
         StoreEffect::RestoreTail { sealed, writes, outcomes } => {
             log.discard_tail(sealed)?;
+            // Stated outcomes need no record, but a seal of these writes may.
+            log.fetch_versions(&writes)?;
             replay_writes(log, WritePosition(sealed.0 + 1), &writes, &outcomes)?;
             let (last_writes, erasures) = (log.list_last_writes(), log.get_erasures());
             StoreEvent::TailRestored { last_writes, erasures, enrolments: list_enrolments(log)? }
@@ -87,13 +109,37 @@ pub fn run_store_effect<Log: SavedLog>(log: &mut Log, effect: StoreEffect) -> Re
         }
         StoreEffect::Snapshot(job) => StoreEvent::Snapshot(Box::new(job.run(log)?)),
         StoreEffect::FindReceipts(lookup) => {
-            StoreEvent::ReceiptsFound { receipts: log.find_receipts(&lookup.write_ids)?, lookup }
+            StoreEvent::ReceiptsFound { receipts: look_up_receipts(log, &lookup)?, lookup }
+        }
+        StoreEffect::FetchRecords(mut fetch) => {
+            fetch.writes.truncate(log.fetch_records(&fetch.writes)?);
+            StoreEvent::RecordsFetched(fetch)
         }
         StoreEffect::Answer { connection, request, is_confirmed, access } => {
             let answer = ReadAnswer { answer: log.answer_read(&request, &access)?, is_confirmed };
             StoreEvent::Answered { connection, read_id: request.read_id, answer }
         }
     })
+}
+
+/// No outline names the section of a write id. So an inquiry ends before the first write that a remote block may have, and
+/// its device offers that. The keys of that duplicate then lead to its entries. A duplicate is never taken for absent.
+fn look_up_receipts<Log: SavedLog>(log: &Log, lookup: &ReceiptLookup) -> Result<Vec<Receipt>, Log::Error> {
+    match log.find_receipts(&lookup.write_ids) {
+        Err(error) if Log::is_pending(&error) => {}
+        result => return result,
+    }
+    let mut receipts = Vec::new();
+    for (index, &write_id) in lookup.write_ids.iter().enumerate() {
+        match (log.find_receipts(&[write_id]), &lookup.purpose) {
+            (Err(error), LookupPurpose::Inquiry { may_have_gaps: false, .. }) if Log::is_pending(&error) => break,
+            (Err(error), LookupPurpose::Duplicates { writes, .. }) if Log::is_pending(&error) => {
+                receipts.push(log.find_receipt_by_keys(&writes[index].admitted.write)?.ok_or(error)?)
+            }
+            (result, _) => receipts.extend(result?),
+        }
+    }
+    Ok(receipts)
 }
 
 /// Appends `writes` at `position`, and evaluates only those that have none of `outcomes`.

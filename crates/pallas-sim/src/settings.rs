@@ -226,6 +226,9 @@ impl Settings {
             self.archive.defers_attachments = choose_value(rng, &[false, false, false, true]);
             self.restore_policy = if rng.random_bool(0.75) { RestorePolicy::Records } else { RestorePolicy::Full };
             self.max_copy_latency = choose_duration(rng, &[0, 10_000, 40_000]);
+            if self.restore_policy == RestorePolicy::Records && rng.random_bool(0.5) {
+                (self.restore_policy, self.archive.min_on_demand_saving) = (RestorePolicy::OnDemand, Duration::ZERO);
+            }
         }
     }
 }

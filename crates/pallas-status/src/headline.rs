@@ -53,6 +53,7 @@ pub enum Headline {
     BackupStopped,
     OffsiteCopyFailing,
     RestoringAttachments,
+    RestoringRecords,
     DrillFailed,
     DrillBlocked,
     ForeignDevices,
@@ -99,6 +100,7 @@ impl Headline {
             | Self::BackupStopped
             | Self::OffsiteCopyFailing
             | Self::RestoringAttachments
+            | Self::RestoringRecords
             | Self::DrillBlocked
             | Self::ForeignDevices
             | Self::RefusedDevices

@@ -53,7 +53,12 @@ fn register_archive_metrics(registry: &mut Registry, archive: &ArchiveStatus) {
     register_gauge(registry, "stripes", "Stripes in the manifest", archive.stripe_count);
     register_gauge(registry, "background_jobs", "Running background jobs", archive.jobs.len());
     let remote_bytes = archive.deferred_attachments.as_ref().map_or(0, |deferred| deferred.remaining_bytes);
-    register_gauge(registry, "remote_bytes", "Size of the attachments that only the devices have", remote_bytes);
+    register_gauge(
+        registry,
+        "remote_bytes",
+        "Size of the attachments and records that only the devices have",
+        remote_bytes,
+    );
     if let Some(restore) = &archive.restore {
         let registry = registry.sub_registry_with_prefix("restore");
         register_gauge(registry, "size_bytes", "Bytes that the restore must verify", restore.total_bytes);

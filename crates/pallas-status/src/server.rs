@@ -290,9 +290,13 @@ fn describe_refused_devices(releases: &ReleaseStatus) -> Option<Finding> {
 
 fn describe_incomplete_copy(deferred: &DeferredStatus, requested_devices: &[String]) -> Finding {
     let request = [Detail::RequestForcedRecovery, Detail::BringDevices { names: requested_devices.to_vec() }];
-    Finding::new(Headline::RestoringAttachments)
-        .with_details([Detail::KeepDevicesOn, describe_remaining_copy(deferred)])
-        .with_details(request.into_iter().filter(|_| !requested_devices.is_empty()))
+    Finding::new(if deferred.remaining_record_bytes > 0 {
+        Headline::RestoringRecords
+    } else {
+        Headline::RestoringAttachments
+    })
+    .with_details([Detail::KeepDevicesOn, describe_remaining_copy(deferred)])
+    .with_details(request.into_iter().filter(|_| !requested_devices.is_empty()))
 }
 
 /// Says how much of a server's copy is still only on the devices.

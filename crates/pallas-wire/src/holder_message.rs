@@ -1,5 +1,7 @@
 //! The messages between a server's archive and the holders of fragments.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use pallas_codec::hash::Hash;
 use serde::{Deserialize, Serialize};
@@ -26,6 +28,36 @@ pub enum HolderRequest {
     /// Reads every fragment of the stripes of `groups` from the store again (rule S11). It replaces an unfinished request.
     /// From release 0.5.
     ComputeDigests { request_id: u64, groups: Vec<StripePrefixes> },
+    /// Reads the same rows of each fragment of some stripes (rule S12). From release 0.5.
+    ReadRows { request_id: u64, ranges: Vec<RowRange> },
+}
+
+/// The most ranges that a [`HolderRequest::ReadRows`] gets an answer for.
+pub const MAX_ROW_RANGES: usize = 128;
+
+/// Rows of the fragments of one stripe. See [`pallas_codec::erasure::extract_rows`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RowRange {
+    /// The rows of another stripe with this prefix only fail their authentication.
+    pub stripe_prefix: [u8; 5],
+    pub data_count: u8,
+    first_row: u32,
+    row_count: u32,
+}
+
+impl RowRange {
+    pub fn new(stripe: Hash, data_count: u8, rows: Range<u32>) -> Self {
+        let stripe_prefix = *stripe.0.first_chunk().expect("a hash is longer than its prefix");
+        Self { stripe_prefix, data_count, first_row: rows.start, row_count: rows.len() as u32 }
+    }
+
+    pub fn get_rows(&self) -> Range<u32> {
+        self.first_row..self.first_row.saturating_add(self.row_count)
+    }
+
+    pub fn has_same_stripe(&self, other: &Self) -> bool {
+        (self.stripe_prefix, self.data_count) == (other.stripe_prefix, other.data_count)
+    }
 }
 
 /// Names a set of stripes by the first bytes of their hashes.
@@ -96,13 +128,18 @@ pub enum HolderResponse {
         request_id: u64,
         digests: Vec<[u8; 8]>,
     },
+    /// For each range of a [`HolderRequest::ReadRows`], the index and the rows of each intact fragment.
+    Rows {
+        request_id: u64,
+        extracts: Vec<Vec<(u8, Bytes)>>,
+    },
 }
 
 impl HolderRequest {
     pub fn priority(&self) -> Priority {
         match self {
             Self::CancelReads => Priority::Control,
-            Self::Read { .. } | Self::ReportCapacity => Priority::Write,
+            Self::Read { .. } | Self::ReadRows { .. } | Self::ReportCapacity => Priority::Write,
             Self::ComputeDigests { .. }
             | Self::Store { .. }
             | Self::Delete { .. }
@@ -116,7 +153,7 @@ impl HolderResponse {
     pub fn priority(&self) -> Priority {
         match self {
             Self::Capacity { .. } | Self::Stored { .. } | Self::Deleted { .. } => Priority::Write,
-            Self::Digests { .. } => Priority::Write,
+            Self::Digests { .. } | Self::Rows { .. } => Priority::Write,
             Self::Data { .. } => Priority::Cancellable,
             Self::Padding(_) => Priority::Granted,
             Self::Inventory { .. } => Priority::Bulk,
@@ -129,7 +166,7 @@ impl HolderResponse {
             | Self::Stored { free_bytes, .. }
             | Self::Deleted { free_bytes }
             | Self::Inventory { free_bytes, .. } => Some(free_bytes),
-            Self::Data { .. } | Self::Padding(_) | Self::Digests { .. } => None,
+            Self::Data { .. } | Self::Padding(_) | Self::Digests { .. } | Self::Rows { .. } => None,
         }
     }
 }

@@ -3,6 +3,7 @@
 use pallas_codec::define_byte_id;
 use pallas_codec::erasure::{FRAGMENT_TAG_SIZE, get_fragment_size};
 use pallas_codec::hash::Hash;
+use pallas_codec::seekable::read_prefix_size;
 use serde::{Deserialize, Serialize};
 
 use crate::ids::{Epoch, LogPoint, Member};
@@ -41,6 +42,21 @@ pub struct FragmentId {
 pub struct StripeContent {
     pub hash: Hash,
     pub size: u32,
+    /// The size of the prefix that has the outline of its block (rule S12), or 0. Only a page of level 5 stores it.
+    #[serde(skip)]
+    pub outline_size: u32,
+}
+
+impl StripeContent {
+    /// Returns the content of a stripe without an outline.
+    pub const fn new(hash: Hash, size: u32) -> Self {
+        Self { hash, size, outline_size: 0 }
+    }
+
+    /// `hash` must be that of `stripe`.
+    pub fn from_stripe(hash: Hash, stripe: &[u8]) -> Self {
+        Self { hash, size: stripe.len() as u32, outline_size: read_prefix_size(stripe).unwrap_or(0) }
+    }
 }
 
 /// Returns `stripe` only if it has `hash`. Stripes from any disk or device count only after this check (rule S7).
@@ -75,6 +91,10 @@ impl Stripe {
 
     pub fn hash(&self) -> Hash {
         self.content.hash
+    }
+
+    pub fn has_outline(&self) -> bool {
+        self.content.outline_size > 0
     }
 
     /// The size of each fragment, tag included.
@@ -146,7 +166,7 @@ mod tests {
 
     fn create_stripe(data_count: u8, holders: &[u8]) -> Stripe {
         let locations = (0..).zip(holders).map(|(index, &id)| FragmentLocation { holder: HolderId([id; 8]), index });
-        Stripe::new(StripeContent { hash: Hash::default(), size: 1 }, data_count, locations.collect())
+        Stripe::new(StripeContent::new(Hash::default(), 1), data_count, locations.collect())
     }
 
     #[test]

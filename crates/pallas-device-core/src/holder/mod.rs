@@ -4,6 +4,7 @@
 //! a range does not load the whole fragment.
 
 mod digests;
+mod rows;
 #[cfg(test)]
 mod tests;
 
@@ -45,6 +46,9 @@ pub fn handle_request(storage: &mut dyn Storage, request: HolderRequest) -> Resu
         }
         HolderRequest::Read { request_id, id, offset, length } => {
             HolderResponse::Data { request_id, data: read_range(storage, id, offset as usize, length as usize)? }
+        }
+        HolderRequest::ReadRows { request_id, ranges } => {
+            HolderResponse::Rows { request_id, extracts: rows::read_rows(storage, &ranges)? }
         }
         HolderRequest::Delete { floor, ids } => {
             for id in ids {

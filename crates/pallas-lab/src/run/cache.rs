@@ -51,6 +51,9 @@ impl CacheEntry {
         if scenario.workload.grown_share > 0.0 {
             key = format!("{:?}", (key, scenario.workload.grown_share));
         }
+        if scenario.server.has_outlines() {
+            key = format!("{:?}", (key, &scenario.server.restore_policy));
+        }
         files::create_directory(cache_directory)?;
         Ok(Self { directory: cache_directory.join(format!("v{FORMAT_VERSION}-{:016x}", xxh3_64(key.as_bytes()))) })
     }

@@ -61,6 +61,10 @@ pub async fn preload_site(
     site.fleet.initialize_site(site.list_devices().iter().map(|device| device.node.name.clone()))?;
     site.start_nodes().await?;
     wait_until_presence_is_current(site).await?;
+    // The import then writes the outlines, which would otherwise take a rewrite of the whole history.
+    if scenario.server.has_outlines() {
+        set_restore_policy(site).await?;
+    }
 
     *site.rng.lock() = ChaCha8Rng::seed_from_u64(site.spec.get_workload_seed());
     let actions = scenario.list_preload_actions(span_ms, &mut *site.rng.lock());
@@ -98,7 +102,7 @@ pub async fn preload_site(
     Ok((summary, reader))
 }
 
-/// Sets the scenario's policy, and waits until the site's attachments have the digests that it needs.
+/// Sets the scenario's policy, and waits until the site's stripes have the digests that it needs.
 pub async fn set_restore_policy(site: &Site) -> Result<()> {
     let Some(policy) = &site.spec.scenario.server.restore_policy else { return Ok(()) };
     let mut command = site.fleet.create_command(&["site", "set", "restore-policy", policy, "--data-dir"]);
@@ -109,7 +113,7 @@ pub async fn set_restore_policy(site: &Site) -> Result<()> {
         policy == "full"
             || site.servers[0].get_observation().is_some_and(|last| last.archive.details["undigested_bytes"] == 0)
     };
-    require_within(UPKEEP_TIMEOUT, "every attachment has digests", has_digests).await
+    require_within(UPKEEP_TIMEOUT, "every stripe has digests", has_digests).await
 }
 
 /// Ends once the server has used the idle airtime that the trace's days and nights would have given it.

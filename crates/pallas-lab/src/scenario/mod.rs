@@ -102,6 +102,13 @@ pub struct ServerOptions {
     pub restore_policy: Option<String>,
 }
 
+impl ServerOptions {
+    /// Returns whether the restore policy changes how the history is stored.
+    pub fn has_outlines(&self) -> bool {
+        self.restore_policy.as_deref() == Some("on-demand")
+    }
+}
+
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct DeviceGroup {

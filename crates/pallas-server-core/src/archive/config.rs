@@ -24,6 +24,8 @@ pub struct ArchiveConfig {
     /// the server may then accept writes before it learns that an attachment's holders are absent. Turn it on if those
     /// hold up a rebuild. See journal/deferred-attachments.md.
     pub defers_attachments: bool,
+    /// Under the policy `on-demand`, a spare copies every block first unless that takes at least this much longer.
+    pub min_on_demand_saving: Duration,
     /// The limit on the long-term share of the link's time that full merges take.
     pub full_merge_airtime_share: f64,
 
@@ -78,6 +80,7 @@ impl Default for ArchiveConfig {
             bundle_raw_bytes: 6 << 20,
             merge_policy: MergePolicy::default(),
             defers_attachments: false,
+            min_on_demand_saving: Duration::from_secs(5),
             full_merge_airtime_share: 0.008,
 
             drain_period: MINUTE / 2,

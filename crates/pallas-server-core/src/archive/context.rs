@@ -20,6 +20,7 @@ use super::effect::{AdminError, AdminReply, ArchiveEffect, JobId, RequestId, Wor
 use super::manifest::Manifest;
 use super::pull::StripeFetcher;
 use super::quarantine::Quarantine;
+use super::restore::FullCopyReason;
 use super::space::{Balances, SpaceLedger};
 use super::status::SpaceStatus;
 use crate::link::{Grant, Link, Transfer};
@@ -41,6 +42,10 @@ pub(super) struct SharedState {
     pub last_error: Option<String>,
     pub tail: UnsealedTail,
     pub fetcher: StripeFetcher,
+    /// What the record store has last been told, or `None` if that has failed.
+    pub writes_outlines: Option<bool>,
+    /// Set if no restore of this epoch may leave a block on the devices.
+    pub full_copy_requirement: Option<FullCopyReason>,
     /// Until then the link is left to the outboxes.
     pub drained_at: Instant,
     /// From this time, the size of the tail may start a seal.
@@ -110,6 +115,8 @@ impl SharedState {
             last_error: None,
             tail: UnsealedTail::default(),
             fetcher: StripeFetcher::default(),
+            writes_outlines: Some(false),
+            full_copy_requirement: None,
             drained_at: Instant::default(),
             early_seal_time: Instant::default(),
             ledger: SpaceLedger::default(),

@@ -49,8 +49,39 @@ pub enum ArchiveEvent {
         request: RequestId,
         body: AdminRequest,
     },
-    /// A read needs this deferred stripe of an attachment.
+    /// A read needs the whole of this stripe, which the disk lacks.
     StripeNeeded(Hash),
+    /// Reads or writes need these sections of blocks that the disk lacks (rule S12).
+    RangesNeeded(Vec<StripeRange>, Urgency),
+}
+
+/// The more urgent of two is the lower.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Urgency {
+    Interactive,
+    Backlog,
+}
+
+/// Bytes of a stripe with an outline.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct StripeRange {
+    pub hash: Hash,
+    pub offset: u32,
+    pub length: u32,
+}
+
+impl StripeRange {
+    pub fn get_bytes(&self) -> std::ops::Range<u32> {
+        self.offset..self.offset + self.length
+    }
+}
+
+/// The rows of `range` in at least `data_count` fragments, each with its index.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct CodedRange {
+    pub range: StripeRange,
+    pub data_count: u8,
+    pub extracts: Vec<(u8, Bytes)>,
 }
 
 /// A set of local stripe files with a record store.
@@ -110,6 +141,17 @@ pub enum Work {
     ReadMetadata(Hash),
     /// Verifies a local stripe and adds it to the record store. Gives [`WorkOutput::Verified`].
     IngestStripe(Hash),
+    /// Decodes the outline of `content` from the `prefixes` of its fragments, so that the record store can install its
+    /// segment without it. Gives [`WorkOutput::OutlineRead`].
+    IngestOutline {
+        content: StripeContent,
+        data_count: u8,
+        prefixes: Vec<(u8, Bytes)>,
+    },
+    /// Decodes sections and stores them durably. Gives [`WorkOutput::Filtered`]: the stripes of those that are not authentic.
+    StoreRanges(Vec<CodedRange>),
+    /// Sets whether the blocks of large segments get outlines from now on.
+    SetOutlineWriting(bool),
     /// Only checks the hash of a local stripe. Gives [`WorkOutput::Verified`].
     VerifyStripe(Hash),
     /// Makes these segments, oldest first, the sealed history of the record store.
@@ -231,6 +273,10 @@ pub enum WorkOutput {
         chunks: Vec<ContentChunk>,
     },
     Verified(Hash),
+    OutlineRead {
+        hash: Hash,
+        is_authentic: bool,
+    },
     /// The last `attachment_count` stripes each hold one chunk of an attachment.
     Built {
         stripes: Vec<StripeContent>,
@@ -321,6 +367,8 @@ pub enum ErasureProgress {
     Complete,
     /// A replacement cannot be placed as widely as the stripes that it replaces until more devices connect.
     AwaitingDevices,
+    /// The server has to finish its copy of the records first.
+    AwaitingCopy,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize, thiserror::Error)]
@@ -329,8 +377,8 @@ pub enum AdminError {
     NotServing,
     #[error("another import is running; retry when it has finished")]
     ImportInProgress,
-    #[error("the server is still restoring attachments; retry when `pallas status` no longer says so")]
-    RestoringAttachments,
+    #[error("the server is still copying its history from the devices; retry when `pallas status` no longer says so")]
+    CopyIncomplete,
     #[error("the segment starts at position {}, but the sealed position is {}", first.0, sealed.0)]
     NotContiguous { first: WritePosition, sealed: WritePosition },
     #[error("{0}")]

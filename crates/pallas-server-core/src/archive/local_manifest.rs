@@ -101,7 +101,7 @@ fn read_pages(
     read_stripe: impl Fn(Hash) -> Option<Bytes>,
 ) -> Option<(Manifest, BTreeSet<Hash>)> {
     let read_payload = |hash| decrypt_metadata(keyring, &read_stripe(hash)?).ok();
-    let stripe = Stripe::new(StripeContent { hash: root, size: 0 }, 1, Vec::new());
+    let stripe = Stripe::new(StripeContent { outline_size: 0, hash: root, size: 0 }, 1, Vec::new());
     let mut manifest = Manifest::decode_root(Arc::new(stripe), &read_payload(root)?).ok()?;
     let unreadable_stripes = manifest.load_pages(read_payload);
     Some((manifest, unreadable_stripes))

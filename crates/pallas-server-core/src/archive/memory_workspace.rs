@@ -9,6 +9,7 @@ use pallas_codec::compression::{compress, decompress};
 use pallas_codec::entry::{LogEntry, WritePosition};
 use pallas_codec::hash::Hash;
 use pallas_codec::keyring::{KeyId, Keyring};
+use pallas_codec::seekable::read_prefix_size;
 use pallas_model::erasure::{ErasureIndex, remove_value};
 use pallas_wire::content::ContentChunk;
 use pallas_wire::query::{Query, QueryResult};
@@ -16,7 +17,8 @@ use pallas_wire::stripe::{FragmentId, StripeContent, verify_stripe};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::effect::{LocalInventory, Reencryption, SegmentListing, WorkError, WorkOutput};
+use super::effect::{LocalInventory, Reencryption, SegmentListing, StripeRange, WorkError, WorkOutput};
+use super::memory_outlines::{RemoteBlocks, decrypt_outline, encrypt_outlined_block};
 use super::worker::{WorkResult, WorkspaceIo};
 use crate::erasure::{ErasedValues, ErasureSurvey, survey_erasures};
 use crate::salvage::QueryFailure;
@@ -94,6 +96,8 @@ pub struct MemoryWorkspace<Entry> {
     /// The last position of each installed block.
     block_ends: BTreeSet<u64>,
     listings: Vec<SegmentListing>,
+    writes_outlines: bool,
+    remote_blocks: RemoteBlocks,
 }
 
 impl<Entry> MemoryWorkspace<Entry> {
@@ -111,12 +115,28 @@ impl<Entry> MemoryWorkspace<Entry> {
             ingested: BTreeMap::new(),
             block_ends: BTreeSet::new(),
             listings: Vec::new(),
+            writes_outlines: false,
+            remote_blocks: RemoteBlocks::default(),
         }
     }
 
     /// Returns no entries for a stripe of the manifest.
     pub fn get_stripe_entries(&self, hash: Hash) -> &[Entry] {
         self.ingested.get(&hash).map_or(&[], Vec::as_slice)
+    }
+
+    /// Iterates over the entries of the installed blocks that are remote, each with its stripe and its index in that.
+    pub fn iter_remote_entries(&self) -> impl Iterator<Item = (Hash, usize, &Entry)> {
+        let hashes = self.remote_blocks.0.keys().copied().filter(|hash| self.installed_stripes.contains(hash));
+        hashes.flat_map(|hash| {
+            self.get_stripe_entries(hash).iter().enumerate().map(move |(index, entry)| (hash, index, entry))
+        })
+    }
+
+    /// Lists the sections that have to be fetched before the entries that `is_needed` accepts may be read.
+    pub fn list_missing_ranges(&self, is_needed: impl Fn(&Entry) -> bool) -> Vec<StripeRange> {
+        let needed = self.iter_remote_entries().filter(|(.., entry)| is_needed(entry));
+        needed.filter_map(|(hash, index, _)| self.remote_blocks.find_missing_range(hash, index)).collect()
     }
 }
 
@@ -156,7 +176,25 @@ impl<Entry: MemoryEntry> WorkspaceIo for MemoryWorkspace<Entry> {
     fn ingest_stripe(&mut self, hash: Hash, stripe: &[u8]) -> WorkResult<()> {
         let ((_first_position, entries), _) = self.decode_block(stripe)?;
         self.ingested.insert(hash, entries);
+        self.remote_blocks.0.remove(&hash);
         Ok(())
+    }
+
+    fn ingest_outline(&mut self, content: StripeContent, prefix: &[u8]) -> bool {
+        let Ok(((_, entries), _)) = self.decode_block(prefix) else { return false };
+        if self.ingested.insert(content.hash, entries).is_none() {
+            self.remote_blocks.0.insert(content.hash, (prefix.to_vec().into(), BTreeSet::new()));
+        }
+        true
+    }
+
+    fn store_ranges(&mut self, mut ranges: Vec<(StripeRange, Bytes)>) -> WorkResult<Vec<Hash>> {
+        ranges.retain(|(range, section)| !self.remote_blocks.store_section(&self.keyring, *range, section));
+        Ok(ranges.into_iter().map(|(range, _)| range.hash).collect())
+    }
+
+    fn set_outline_writing(&mut self, writes_outlines: bool) {
+        self.writes_outlines = writes_outlines;
     }
 
     fn allow_pending_attachments(&mut self) {
@@ -222,9 +260,9 @@ impl<Entry: MemoryEntry> WorkspaceIo for MemoryWorkspace<Entry> {
                 continue;
             }
             raw_bytes += postcard::to_stdvec(&block).map_err(WorkError::from_cause)?.len() as u64;
-            if merged_position != Some(*positions.end()) && new_bytes <= max_bytes {
-                let encoded = postcard::to_stdvec(&(block, positions.end())).map_err(WorkError::from_cause)?;
-                content = self.add_stripe(compress(&encoded))?;
+            if (merged_position != Some(*positions.end()) || self.lacks_outline(hash)) && new_bytes <= max_bytes {
+                let encoded = postcard::to_stdvec(&(&block, positions.end())).map_err(WorkError::from_cause)?;
+                content = self.add_block(compress(&encoded), block.1.len())?;
                 new_bytes += u64::from(content.size);
             }
             blocks.push(content);
@@ -241,8 +279,9 @@ impl<Entry: MemoryEntry> WorkspaceIo for MemoryWorkspace<Entry> {
             let blocks = listing.stripes.iter().filter_map(|&hash| self.read_block(hash).ok());
             let mut blocks = blocks.filter(|((_, entries), _)| !entries.is_empty());
             let ((first_position, _), merged_position) = blocks.next()?;
-            (merged_position.is_some() && blocks.any(|(_, other)| other != merged_position))
-                .then_some(WritePosition(first_position)..=listing.last_position)
+            (merged_position.is_some() && blocks.any(|(_, other)| other != merged_position)
+                || listing.stripes.iter().any(|&hash| self.lacks_outline(hash)))
+            .then_some(WritePosition(first_position)..=listing.last_position)
         })
     }
 
@@ -260,8 +299,13 @@ impl<Entry: MemoryEntry> WorkspaceIo for MemoryWorkspace<Entry> {
     fn reencrypt_stripes(&mut self, step: &Reencryption) -> WorkResult<BTreeMap<Hash, StripeContent>> {
         let replace_stripe = |&hash: &Hash| {
             let stripe = self.read_stripe(hash).and_then(|stripe| verify_stripe(hash, stripe));
-            let plaintext = self.decrypt_stripe(&stripe.ok_or(WorkError::Damaged(hash))?)?;
-            Ok((hash, self.store_stripe(self.encrypt_stripe(self.keyring.get_current_id(), &plaintext))?))
+            let stripe = stripe.ok_or(WorkError::Damaged(hash))?;
+            let plaintext = self.decrypt_stripe(&stripe)?;
+            let replacement = match read_prefix_size(&stripe) {
+                Some(_) => encrypt_outlined_block(&self.keyring, &plaintext, self.get_stripe_entries(hash).len()),
+                None => self.encrypt_stripe(self.keyring.get_current_id(), &plaintext),
+            };
+            Ok((hash, self.store_stripe(replacement)?))
         };
         step.selected.iter().map(replace_stripe).collect()
     }
@@ -325,7 +369,7 @@ impl<Entry: MemoryEntry> MemoryWorkspace<Entry> {
             let encoded = postcard::to_stdvec(&block).map_err(WorkError::from_cause)?;
             raw_bytes += encoded.len() as u64;
             // The space budget relies on a segment being compressed about as well as its batches.
-            stripes.push(self.add_stripe(compress(&encoded))?);
+            stripes.push(self.add_block(compress(&encoded), block.1.len())?);
             for (position, entry) in (block.0..).zip(&block.1) {
                 let Some(stripe) = self.encode_attachment(entry) else { continue };
                 // A merge takes over the listed attachments, without reading them.
@@ -352,6 +396,10 @@ impl<Entry: MemoryEntry> MemoryWorkspace<Entry> {
     }
 
     fn decrypt_stripe(&self, stripe: &[u8]) -> WorkResult<Vec<u8>> {
+        if read_prefix_size(stripe).is_some() {
+            return decrypt_outline(&self.keyring, stripe)
+                .ok_or_else(|| WorkError::from_cause("an outline is not authentic"));
+        }
         if KeyId::from_ciphertext(stripe) == KeyId::INITIAL {
             return Ok(stripe.to_vec());
         }
@@ -369,6 +417,30 @@ impl<Entry: MemoryEntry> MemoryWorkspace<Entry> {
         self.list_encryptions(plaintext)
             .into_iter()
             .find(|stripe| self.installed_stripes.contains(&Hash::compute(stripe)))
+    }
+
+    /// Returns whether the local stripe `hash` is a block that has to be rewritten for the restore policy.
+    fn lacks_outline(&self, hash: Hash) -> bool {
+        self.writes_outlines
+            && !self.get_stripe_entries(hash).is_empty()
+            && self.read_stripe(hash).is_some_and(|stripe| read_prefix_size(&stripe).is_none())
+    }
+
+    fn add_block(&mut self, plaintext: Vec<u8>, entry_count: usize) -> WorkResult<StripeContent> {
+        let outlined =
+            self.installed_stripes.iter().filter(|&&hash| self.get_stripe_entries(hash).len() == entry_count);
+        let mut installed = outlined.filter_map(|&hash| {
+            self.read_stripe(hash)
+                .filter(|stripe| read_prefix_size(stripe).is_some())
+                .and_then(|stripe| verify_stripe(hash, stripe))
+        });
+        match installed.find(|stripe| decrypt_outline(&self.keyring, stripe).as_ref() == Some(&plaintext)) {
+            Some(stripe) => self.store_stripe(stripe.into()),
+            None if self.writes_outlines => {
+                self.store_stripe(encrypt_outlined_block(&self.keyring, &plaintext, entry_count))
+            }
+            None => self.add_stripe(plaintext),
+        }
     }
 
     /// An installed stripe keeps its key.
@@ -394,5 +466,5 @@ impl<Entry: MemoryEntry> MemoryWorkspace<Entry> {
 }
 
 fn describe_stripe(stripe: &[u8]) -> StripeContent {
-    StripeContent { hash: Hash::compute(stripe), size: stripe.len() as u32 }
+    StripeContent::from_stripe(Hash::compute(stripe), stripe)
 }

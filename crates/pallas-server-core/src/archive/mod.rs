@@ -17,6 +17,8 @@ mod lost_stripes;
 mod maintenance;
 mod manifest;
 #[cfg(any(test, feature = "simulation"))]
+mod memory_outlines;
+#[cfg(any(test, feature = "simulation"))]
 pub mod memory_workspace;
 mod placement;
 mod prefetch;
@@ -56,7 +58,9 @@ use self::maintenance::{Maintenance, is_mobile, iter_pages_without_mobile_copy};
 pub use self::manifest::{HolderDigests, Manifest, Page, Segment};
 pub use self::prefetch::Prefetcher;
 pub(crate) use self::progress::ProgressMeter;
+use self::pull::RangeFetcher;
 pub(crate) use self::readiness::list_quorum_needs;
+pub use self::restore::FullCopyReason;
 use self::restore::{Restore, RestorePurpose};
 pub use self::salvage::Salvager;
 pub(crate) use self::space::{Balances, MAX_DEVICE_BYTES, SpaceLedger, SpaceUse};
@@ -85,6 +89,26 @@ impl Phase {
     fn start_restore(context: &mut Context, root: &ArchiveRoot) -> Self {
         Self::Restoring(Box::new(Restore::start(context, root.manifest.clone(), RestorePurpose::Rebuild)))
     }
+
+    fn get_manifest(&self) -> Option<&Manifest> {
+        match self {
+            Self::Idle | Self::RestoreFailed { .. } => None,
+            Self::Restoring(restore) => Some(&restore.manifest),
+            Self::Serving(maintenance) => Some(&maintenance.manifest),
+        }
+    }
+
+    fn pull_needed_stripe(&mut self, context: &mut Context, hash: Hash) {
+        match self {
+            Self::Restoring(restore) if restore.remote_stripes.contains(&hash) => {
+                restore.pull_remote_stripe(context, hash)
+            }
+            Self::Serving(maintenance) => {
+                maintenance.stripe_states.on_stripe_needed(context, &maintenance.manifest, hash)
+            }
+            _ => {}
+        }
+    }
 }
 
 pub struct Archive {
@@ -104,6 +128,7 @@ pub struct Archive {
     restore_failure_count: u32,
     salvager: Salvager,
     content_reader: ContentReader,
+    range_fetcher: RangeFetcher,
 }
 
 impl Archive {
@@ -120,6 +145,7 @@ impl Archive {
             restore_failure_count: 0,
             salvager: Salvager::default(),
             content_reader: ContentReader::default(),
+            range_fetcher: RangeFetcher::default(),
             permitted_losses: BTreeSet::new(),
         }
     }
@@ -155,7 +181,7 @@ impl Archive {
         (self.restore_failure_count, self.salvager, self.state.fetcher) = Default::default();
         (self.state.space, self.state.ledger, self.state.confirmations) = Default::default();
         self.state.messages.clear();
-        self.content_reader = ContentReader::default();
+        (self.content_reader, self.range_fetcher, self.state.full_copy_requirement) = Default::default();
         (self.state.erasure_writes, self.state.quarantine.has_erasures) = Default::default();
         self.state.deadline = None;
     }
@@ -167,6 +193,16 @@ impl Archive {
             Phase::Restoring(restore) => restore.is_complete(),
             Phase::Serving(_) => true,
         }
+    }
+
+    /// Keeps this epoch's restore from leaving blocks on the devices. It must directly follow [`Self::start_epoch`].
+    pub fn require_full_copy(&mut self, reason: FullCopyReason) {
+        self.state.full_copy_requirement = Some(reason);
+    }
+
+    /// Returns whether the server serves while some records are only on the devices (rule S12).
+    pub fn has_remote_blocks(&self) -> bool {
+        matches!(&self.phase, Phase::Serving(maintenance) if maintenance.stripe_states.has_remote_blocks())
     }
 
     /// Returns the bytes of fragments that the running restore has pulled.
@@ -285,6 +321,7 @@ impl Archive {
         presence.set_offline(now, holder);
         self.state.is_readiness_outdated = true;
         self.state.fetcher.on_offline(holder);
+        self.range_fetcher.on_offline(now, holder);
         self.handle_input(now, presence, link, |_, phase| match phase {
             Phase::Serving(maintenance) => maintenance.on_offline(holder),
             Phase::Restoring(restore) => restore.verifier.on_offline(now, holder),
@@ -330,7 +367,11 @@ impl Archive {
         response: HolderResponse,
     ) {
         let holder = presence.get_holder_id(member);
-        if let HolderResponse::Data { request_id, data } = &response {
+        if let HolderResponse::Rows { request_id, extracts } = response {
+            let context = &mut Context { config: &self.config, now, presence, link, state: &mut self.state };
+            self.range_fetcher.on_rows(context, holder, request_id, extracts);
+            return self.on_timer(now, presence, link);
+        } else if let HolderResponse::Data { request_id, data } = &response {
             self.state.fetcher.on_data(now, &mut link.scheduler, holder, *request_id, data.as_ref());
         } else if let HolderResponse::Inventory { start, fragments, next, .. } = &response {
             self.state.fetcher.on_inventory(now, holder, *start, fragments, *next);
@@ -373,6 +414,15 @@ impl Archive {
                 self.content_reader.on_finished(context, result, matches!(self.phase, Phase::Serving(_)));
                 return self.on_timer(now, presence, link);
             }
+            ArchiveEvent::Finished { job, result } if self.range_fetcher.owns_job(job) => {
+                let context = &mut Context { config: &self.config, now, presence, link, state: &mut self.state };
+                self.range_fetcher.on_finished(context, job, result);
+                return self.on_timer(now, presence, link);
+            }
+            ArchiveEvent::RangesNeeded(ranges, urgency) if self.manifest().is_some() => {
+                self.range_fetcher.add_ranges(ranges, urgency);
+                return self.on_timer(now, presence, link);
+            }
             event => event,
         };
         let (branch, sealed_position) = (self.epoch.branch(), self.adopted_root.sealed.write);
@@ -385,6 +435,7 @@ impl Archive {
                     if matches!(error, WorkError::DiskFull(_))
                         && restore.has_safe_margin(&context.state.fetcher, context.presence)
                     {
+                        context.state.full_copy_requirement = Some(FullCopyReason::DiskFull);
                         let stripes = restore.manifest.iter_stripes().map(|stripe| stripe.hash()).collect();
                         context.start_work(
                             job,
@@ -406,10 +457,8 @@ impl Archive {
                 }
             }
             (_, ArchiveEvent::Requested { request, .. }) => context.send_reply(request, Err(AdminError::NotServing)),
-            (Phase::Serving(maintenance), ArchiveEvent::StripeNeeded(hash)) => {
-                maintenance.stripe_states.on_stripe_needed(context, &maintenance.manifest, hash)
-            }
-            (_, ArchiveEvent::Finished { .. } | ArchiveEvent::StripeNeeded(_)) => {}
+            (phase, ArchiveEvent::StripeNeeded(hash)) => phase.pull_needed_stripe(context, hash),
+            (_, ArchiveEvent::Finished { .. } | ArchiveEvent::RangesNeeded(..)) => {}
         });
     }
 
@@ -548,11 +597,7 @@ impl Archive {
 
     /// Returns the committed manifest, or as much of it as a restore has read.
     pub fn manifest(&self) -> Option<&Manifest> {
-        match &self.phase {
-            Phase::Idle | Phase::RestoreFailed { .. } => None,
-            Phase::Restoring(restore) => Some(&restore.manifest),
-            Phase::Serving(maintenance) => Some(&maintenance.manifest),
-        }
+        self.phase.get_manifest()
     }
 
     pub fn get_status(&self, now: Instant, presence: &Presence) -> ArchiveStatus {
@@ -631,6 +676,11 @@ impl Archive {
             state: &mut self.state,
         };
         apply(context, &mut self.phase);
+        if let Some(manifest) = self.phase.get_manifest() {
+            for hash in self.range_fetcher.run_due_work(context, manifest, matches!(self.phase, Phase::Serving(_))) {
+                self.phase.pull_needed_stripe(context, hash);
+            }
+        }
         context.run_fetcher();
         self.salvager.run_due_work(context);
         match &mut self.phase {
@@ -639,7 +689,7 @@ impl Archive {
                 restore.record_progress(context);
                 lost_stripes::skip_permitted_stripes(context, restore, &self.permitted_losses);
                 restore.reread_blocked_stripes(context);
-                restore.verify_attachments(context);
+                restore.verify_remote_stripes(context);
             }
             Phase::RestoreFailed { retry_at } => {
                 if context.is_due(*retry_at) {

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use pallas_codec::block::MIN_SECTIONED_SEGMENT_SIZE;
 use pallas_codec::hash::Hash;
 use pallas_wire::ids::Member;
 use pallas_wire::quorum::{FAULT_BOUND, GENESIS_VOTER_COUNT, get_voter_quorum};
@@ -101,6 +102,9 @@ impl StripeCoverage {
     }
 }
 
+/// The share of a large segment that a rebuild on demand leaves on the devices: all but its dictionary and its outlines.
+const TYPICAL_DEFERRED_SHARE: f64 = 0.88;
+
 /// Evaluates the site with the devices that were online at its start, and not just passing through a wake-up.
 pub(super) struct ReadinessEvaluation {
     now: StripeCoverage,
@@ -108,6 +112,10 @@ pub(super) struct ReadinessEvaluation {
     emptiest_hour: Option<(Duration, StripeCoverage)>,
     pull_airtime: Duration,
     verification: VerificationEstimate,
+    /// The same for the blocks with outlines.
+    block_verification: VerificationEstimate,
+    /// The part of `pull_airtime` that a rewrite for [`RestorePolicy::OnDemand`] would save.
+    rewrite_saving: Duration,
     unread_attachments: Vec<Hash>,
 }
 
@@ -118,6 +126,8 @@ impl ReadinessEvaluation {
         let now = StripeCoverage::new(context, online.into_iter().filter(is_awake).collect());
         Self {
             verification: VerificationEstimate::new(context.presence, &now.confirmed),
+            block_verification: VerificationEstimate::new(context.presence, &now.confirmed),
+            rewrite_saving: Duration::ZERO,
             now,
             emptiest_hour: emptiest_hour
                 .map(|(age, holders)| (age, StripeCoverage::new(context, holders.into_iter().collect()))),
@@ -144,6 +154,19 @@ impl ReadinessEvaluation {
         for stripe in manifest.iter_unsliced_stripes(context.config) {
             self.add_stripe(context, stripe, attachments.contains(&stripe.hash()));
         }
+        for segment in manifest.segments.iter().filter(|segment| segment.raw_bytes >= MIN_SECTIONED_SEGMENT_SIZE) {
+            let stripes = || segment.split_stripes().0.iter().filter_map(|&hash| manifest.get_stripe(hash));
+            let estimate_airtime = |stripe| {
+                estimate_pull_airtime(&context.link.costs, stripe, |holder| self.now.present.contains(&holder))
+            };
+            let [total, outlined]: [Duration; 2] = [false, true].map(|needs_outline| {
+                stripes()
+                    .filter(|stripe| !needs_outline || stripe.has_outline())
+                    .map(|stripe| estimate_airtime(stripe))
+                    .sum()
+            });
+            self.rewrite_saving += total.mul_f64(TYPICAL_DEFERRED_SHARE).saturating_sub(outlined);
+        }
         create_report(context, manifest, self)
     }
 
@@ -155,7 +178,9 @@ impl ReadinessEvaluation {
         let airtime = estimate_pull_airtime(&context.link.costs, stripe, |holder| self.now.present.contains(&holder));
         self.pull_airtime += airtime;
         if is_attachment {
-            self.verification.add_attachment(stripe, margin, airtime);
+            self.verification.add_stripe(stripe, margin, airtime);
+        } else if stripe.has_outline() {
+            self.block_verification.add_stripe(stripe, margin, airtime);
         }
     }
 }
@@ -164,7 +189,11 @@ fn create_report(context: &Context, manifest: &Manifest, evaluation: ReadinessEv
     let presence = &*context.presence;
     let estimate_time = |airtime| estimate_rebuild_time(&context.link.costs, airtime, &evaluation.now.present);
     let full_time = estimate_time(evaluation.pull_airtime);
-    let records_time = estimate_time(evaluation.verification.reduce_pull_time(evaluation.pull_airtime));
+    let records_airtime = evaluation.verification.reduce_pull_time(evaluation.pull_airtime);
+    let outlined_airtime = evaluation.block_verification.reduce_pull_time(records_airtime);
+    let [records_time, outlined_time, on_demand_time] =
+        [records_airtime, outlined_airtime, outlined_airtime.saturating_sub(evaluation.rewrite_saving)]
+            .map(estimate_time);
     let (now, shortfalls) = evaluate_coverage(presence, &context.state.quorum_needs, evaluation.now);
     let needed_sleepers = find_needed_sleepers(context, shortfalls, now.device_count);
     let sleeper_wait_seconds = needed_sleepers.and_then(|sleepers| sleepers.wait_seconds);
@@ -192,14 +221,20 @@ fn create_report(context: &Context, manifest: &Manifest, evaluation: ReadinessEv
     }
     advice.extend(context.state.is_salvaging.then_some(Advice::AwaitSalvage));
     advice.extend(list_storage_advice(&balances, context.state.space));
-    let [full_rebuild_seconds, records_rebuild_seconds] =
-        [full_time, records_time].map(|time| time.as_secs() + sleeper_wait_seconds.unwrap_or(0));
+    let [full_rebuild_seconds, records_rebuild_seconds, outlined_seconds, on_demand_rebuild_seconds] =
+        [full_time, records_time, outlined_time, on_demand_time]
+            .map(|time| time.as_secs() + sleeper_wait_seconds.unwrap_or(0));
+    let add_undigested_share = |seconds: u64, deferrable_bytes: u64| {
+        let extra_seconds = full_rebuild_seconds.saturating_sub(seconds);
+        seconds + (extra_seconds * manifest.sum_undigested_bytes() / deferrable_bytes.max(1)).min(extra_seconds)
+    };
     let expected_rebuild_seconds = match manifest.restore_policy {
         RestorePolicy::Full => full_rebuild_seconds,
         RestorePolicy::Records => {
-            let extra_seconds = full_rebuild_seconds.saturating_sub(records_rebuild_seconds);
-            let attachment_bytes = manifest.sum_attachment_bytes(&manifest.segments).max(1);
-            records_rebuild_seconds + extra_seconds * manifest.sum_undigested_bytes() / attachment_bytes
+            add_undigested_share(records_rebuild_seconds, manifest.sum_attachment_bytes(&manifest.segments))
+        }
+        RestorePolicy::OnDemand => {
+            add_undigested_share(outlined_seconds, manifest.sum_stored_bytes(&manifest.segments))
         }
     };
     ReadinessReport {
@@ -215,6 +250,7 @@ fn create_report(context: &Context, manifest: &Manifest, evaluation: ReadinessEv
         restore_policy: manifest.restore_policy,
         full_rebuild_seconds,
         records_rebuild_seconds,
+        on_demand_rebuild_seconds,
         deferrable_seconds: estimate_deferrable_seconds(
             context,
             manifest,

@@ -1,6 +1,7 @@
 //! Rule S7: fetch the manifest, then each stripe that the local disk lacks, and verify all of them.
 //!
 //! Under [`RestorePolicy::Records`], it leaves the attachments on the devices that those verify in place (rule S11).
+//! Under [`RestorePolicy::OnDemand`], it also leaves the blocks with outlines, and fetches only those (rule S12).
 //!
 //! Every stripe moves through pulling, decoding and ingestion on its own, so the three overlap. The driver writes a
 //! decoded stripe to disk, so slow ingestion neither idles the link nor fills the memory.
@@ -18,6 +19,7 @@ use pallas_wire::simulation::RareState;
 use pallas_wire::stripe::Stripe;
 use pallas_wire::time::Instant;
 
+use super::airtime::estimate_pull_airtime;
 use super::context::Context;
 use super::coverage::{Shortfall, StripeShortfalls, name_needed_devices};
 use super::effect::{JobId, LocalInventory, Work, WorkError, WorkOutput, Workspace};
@@ -36,7 +38,7 @@ const STRIPES_PER_DICTIONARY_STRIPE: usize = 8;
 const SMALL_SEGMENT_STRIPE_COUNT: usize = 20;
 /// After those stripes, but before the others, because the status predicts nothing until the whole manifest is read.
 const ATTACHMENT_SUBPAGE_RANK: usize = usize::MAX / 2;
-/// Attachments that cannot be verified in place are pulled once fewer stripes than this keep the link busy. Until then,
+/// Stripes that cannot be verified in place are pulled once fewer stripes than this keep the link busy. Until then,
 /// further holders may connect.
 const MIN_BUSY_STRIPE_COUNT: usize = 8;
 
@@ -47,6 +49,25 @@ enum StripeKind {
     /// Not waited for: a serving server goes on pulling it.
     Presence,
     Data,
+    /// A block of which only the outline is fetched.
+    Outline,
+}
+
+/// Why a restore copies every record, although the site's policy is [`RestorePolicy::OnDemand`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum FullCopyReason {
+    #[error("a forced recovery or its salvage is in progress")]
+    Recovery,
+    #[error("a forced recovery has left gaps in the history")]
+    Gaps,
+    #[error("the disk was full, so the server has deleted its older copy")]
+    DiskFull,
+    #[error("the history has not been rewritten for the policy yet, or is too small to gain from it")]
+    NoOutlines,
+    #[error("copying everything takes only a few seconds more")]
+    SmallHistory,
+    #[error("the connected devices could not verify the records with a margin of 4 devices")]
+    NoMargin,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -91,6 +112,18 @@ struct UnverifiedStripe {
     priority: Priority,
 }
 
+impl UnverifiedStripe {
+    fn get_size(&self) -> u64 {
+        let content = self.stripe.content;
+        (if self.kind == StripeKind::Outline { content.outline_size } else { content.size }).into()
+    }
+}
+
+struct OutlinedPage {
+    stripes: Vec<Arc<Stripe>>,
+    digests: HolderDigests,
+}
+
 /// Its owner must end the fetch of `job` when it drops the restore.
 pub(super) struct Restore {
     pub job: JobId,
@@ -100,14 +133,18 @@ pub(super) struct Restore {
     phase: Phase,
     root: Option<Arc<Stripe>>,
     pub local: LocalInventory,
-    /// Whether the site's policy and the server's configuration may leave attachments on the devices.
+    /// Whether the site's policy and the server's configuration may leave stripes on the devices.
     pub may_leave_attachments: bool,
+    /// Set if no block may stay on the devices, or none has.
+    pub full_copy_reason: Option<FullCopyReason>,
+    /// The blocks with outlines that the disk lacks, by page, until the whole manifest shows whether they stay.
+    undecided_pages: Vec<OutlinedPage>,
     /// The stripes that stay on the devices until the server serves, in the order of the manifest. Until the restore is
-    /// complete, it includes `pulled_attachments`.
+    /// complete, it includes `pulled_stripes`.
     pub remote_stripes: Vec<Hash>,
     pub verifier: InPlaceVerifier,
-    /// The stripes that `verifier` has left to a pull.
-    pulled_attachments: BTreeSet<Hash>,
+    /// The stripes that `verifier` has left to a pull, and those of which no section could be fetched.
+    pulled_stripes: BTreeSet<Hash>,
     unverified: BTreeMap<Hash, UnverifiedStripe>,
     /// The stripes whose local file was damaged or unreadable.
     rejected_stripes: BTreeSet<Hash>,
@@ -133,9 +170,11 @@ impl Restore {
             job,
             manifest: Manifest::default(),
             may_leave_attachments: purpose == RestorePurpose::Rebuild,
+            full_copy_reason: None,
+            undecided_pages: Vec::new(),
             remote_stripes: Vec::new(),
             verifier: InPlaceVerifier::default(),
-            pulled_attachments: BTreeSet::new(),
+            pulled_stripes: BTreeSet::new(),
             purpose,
             workspace,
             phase: Phase::Listing,
@@ -158,7 +197,9 @@ impl Restore {
 
     /// Returns whether the restore cannot fetch anything more until other devices connect.
     pub fn is_blocked(&self, fetcher: &StripeFetcher) -> bool {
-        self.phase == Phase::Fetching && self.verifier.is_settled() && fetcher.get_fetch(self.job).is_blocked()
+        let is_waiting =
+            self.phase == Phase::Fetching || self.pulled_stripes.iter().any(|hash| !self.is_verified(*hash));
+        is_waiting && self.verifier.is_settled() && fetcher.get_fetch(self.job).is_blocked()
     }
 
     pub fn started_at(&self) -> Instant {
@@ -207,7 +248,22 @@ impl Restore {
             Ok(WorkOutput::Metadata { hash, payload }) => {
                 self.load_metadata(context, hash, &payload).map_err(WorkError::from_cause)?;
             }
-            Ok(WorkOutput::Verified(hash)) => drop(self.mark_verified(hash)),
+            Ok(WorkOutput::Verified(hash)) => {
+                self.mark_verified(hash);
+                if self.phase != Phase::Fetching {
+                    self.remote_stripes.retain(|&remote| remote != hash);
+                }
+            }
+            // The pull of the whole stripe may have replaced that of its outline.
+            Ok(WorkOutput::OutlineRead { hash, is_authentic })
+                if self.unverified.get(&hash).is_some_and(|unverified| unverified.kind == StripeKind::Outline) =>
+            {
+                if is_authentic {
+                    drop(self.mark_verified(hash))
+                } else {
+                    self.pull_remote_stripe(context, hash)
+                }
+            }
             Ok(WorkOutput::Done) => self.phase = Phase::Complete,
             Ok(_) => {}
             Err(WorkError::Damaged(hash)) => {
@@ -220,6 +276,7 @@ impl Restore {
             }
             Err(error) => return Err(error),
         }
+        self.decide_pages(context);
         self.install_if_verified(context);
         Ok(())
     }
@@ -251,8 +308,9 @@ impl Restore {
         }
     }
 
-    /// Continues the verification in place, and pulls the attachments for which that fails.
-    pub fn verify_attachments(&mut self, context: &mut Context) {
+    /// Continues the verification in place, and pulls the stripes for which that fails.
+    pub fn verify_remote_stripes(&mut self, context: &mut Context) {
+        self.decide_pages(context);
         if self.phase != Phase::Fetching || !self.verifier.has_unfinished_pages() {
             return;
         }
@@ -266,30 +324,46 @@ impl Restore {
             RareState::AttachmentVerifiedInPlace.record();
             self.cancel_pulls(context, verified);
             if !self.verifier.has_unfinished_pages() {
-                tracing::info!(elapsed = ?(context.now - self.started_at), "verified the attachments in place");
+                tracing::info!(elapsed = ?(context.now - self.started_at), "verified the remaining stripes in place");
             }
         }
         if self.unverified.len() < blocked_count + MIN_BUSY_STRIPE_COUNT {
             for stripe in self.verifier.take_unverifiable_stripes() {
                 RareState::UnverifiableAttachmentPulled.record();
-                self.pulled_attachments.insert(stripe.hash());
-                self.acquire_stripe(context, stripe, StripeKind::Data, None);
+                // A block that the disk has is verified there.
+                if !stripe.has_outline() || !self.local.stripes.contains(&stripe.hash()) {
+                    self.pull_remote_stripe(context, stripe.hash());
+                }
             }
         }
         self.install_if_verified(context);
     }
 
-    /// Stops pulling those of the attachments that are `verified` in place and have not arrived.
+    /// Pulls the whole of `hash`, one of `remote_stripes`.
+    pub fn pull_remote_stripe(&mut self, context: &mut Context, hash: Hash) {
+        let Some(stripe) = self.manifest.get_stripe(hash).cloned() else { return };
+        if self.pulled_stripes.insert(hash) {
+            context.state.fetcher.withdraw_stripes(self.job, &[hash].into());
+            self.total_bytes -= self.unverified.remove(&hash).map_or(0, |outline| outline.get_size());
+            self.acquire_stripe(context, stripe, StripeKind::Data, None);
+        }
+    }
+
+    /// Stops pulling those of the stripes that are `verified` in place and have not arrived.
     fn cancel_pulls(&mut self, context: &mut Context, verified: Vec<Hash>) {
-        let pulled = BTreeSet::from_iter(verified.into_iter().filter(|hash| self.pulled_attachments.contains(hash)));
+        let pulled = BTreeSet::from_iter(verified.into_iter().filter(|hash| self.pulled_stripes.contains(hash)));
         for hash in context.state.fetcher.withdraw_stripes(self.job, &pulled) {
-            self.pulled_attachments.remove(&hash);
-            self.total_bytes -= self.unverified.remove(&hash).map_or(0, |entry| u64::from(entry.stripe.content.size));
+            self.pulled_stripes.remove(&hash);
+            self.total_bytes -= self.unverified.remove(&hash).map_or(0, |entry| entry.get_size());
+            if let Some(stripe) = self.manifest.get_stripe(hash).filter(|stripe| stripe.has_outline()) {
+                self.acquire_stripe(context, stripe.clone(), StripeKind::Outline, None);
+            }
         }
     }
 
     fn install_if_verified(&mut self, context: &mut Context) {
         if self.phase == Phase::Fetching
+            && self.undecided_pages.is_empty()
             && self.verifier.is_settled()
             && self.unverified.values().all(|unverified| unverified.kind == StripeKind::Presence)
         {
@@ -297,11 +371,29 @@ impl Restore {
                 self.phase = Phase::Complete;
             } else {
                 self.phase = Phase::Installing;
-                self.remote_stripes.retain(|hash| !self.pulled_attachments.contains(hash));
+                self.remote_stripes.retain(|hash| !self.pulled_stripes.contains(hash));
+                self.record_full_copy_reason();
                 let create_work =
                     if self.remote_stripes.is_empty() { Work::InstallSegments } else { Work::InstallPartialSegments };
                 context.start_work(self.job, self.workspace, create_work(self.manifest.list_segments()));
             }
+        }
+    }
+
+    fn record_full_copy_reason(&mut self) {
+        let has_outline = |hash: &Hash| self.manifest.get_stripe(*hash).is_some_and(|stripe| stripe.has_outline());
+        let mut outlined = self.manifest.iter_required_stripes().filter(|stripe| stripe.has_outline()).peekable();
+        let reason = if self.pulled_stripes.iter().any(has_outline) {
+            Some(FullCopyReason::NoMargin)
+        } else {
+            let is_pulled = |stripe: &Arc<Stripe>| !self.local.stripes.contains(&stripe.hash());
+            (outlined.peek().is_none() || outlined.any(is_pulled)).then_some(FullCopyReason::NoOutlines)
+        };
+        let is_full_copy =
+            self.manifest.restore_policy == RestorePolicy::OnDemand && !self.remote_stripes.iter().any(has_outline);
+        self.full_copy_reason = self.full_copy_reason.or(reason).filter(|_| is_full_copy);
+        if let Some(reason) = self.full_copy_reason.filter(|_| self.purpose == RestorePurpose::Rebuild) {
+            tracing::info!(%reason, "copied every record before serving");
         }
     }
 
@@ -379,10 +471,12 @@ impl Restore {
         if is_skipped || self.unverified.contains_key(&hash) {
             return;
         }
-        self.total_bytes += u64::from(stripe.content.size);
         let priority = rank.map_or(Priority::unranked(reason), |rank| Priority::ranked(reason, rank));
-        self.unverified.insert(hash, UnverifiedStripe { stripe, kind, priority });
-        if self.local.stripes.contains(&hash) {
+        let unverified = self.unverified.entry(hash).or_insert(UnverifiedStripe { stripe, kind, priority });
+        self.total_bytes += unverified.get_size();
+        if kind == StripeKind::Outline {
+            context.state.fetcher.add_outline(self.job, unverified.stripe.clone(), priority);
+        } else if self.local.stripes.contains(&hash) {
             self.verify_stripe(context, hash);
         } else {
             self.fetch_stripe(context, hash);
@@ -406,9 +500,9 @@ impl Restore {
     }
 
     fn mark_verified(&mut self, hash: Hash) -> Option<(Arc<Stripe>, StripeKind)> {
-        let UnverifiedStripe { stripe, kind, .. } = self.unverified.remove(&hash)?;
-        self.verified_bytes += u64::from(stripe.content.size);
-        Some((stripe, kind))
+        let unverified = self.unverified.remove(&hash)?;
+        self.verified_bytes += unverified.get_size();
+        Some((unverified.stripe, unverified.kind))
     }
 
     fn load_metadata(&mut self, context: &mut Context, hash: Hash, payload: &[u8]) -> Result<(), DecodeError> {
@@ -435,7 +529,7 @@ impl Restore {
             Some((_, StripeKind::Presence)) if self.purpose != RestorePurpose::Drill => {
                 context.presence.restore_page(payload)?
             }
-            Some((_, StripeKind::Presence | StripeKind::Data)) | None => {}
+            Some((_, StripeKind::Presence | StripeKind::Data | StripeKind::Outline)) | None => {}
         }
         Ok(())
     }
@@ -465,6 +559,11 @@ impl Restore {
         for subpage in page.record_subpages {
             self.acquire_stripe(context, subpage, StripeKind::Page, Some(0));
         }
+        let is_on_demand = self.may_leave_attachments && self.manifest.restore_policy == RestorePolicy::OnDemand;
+        let digests = page.digests.clone().filter(|_| is_on_demand);
+        let stripes = Vec::from_iter(page.records.extract_if(.., |stripe| digests.is_some() && stripe.has_outline()));
+        self.undecided_pages
+            .extend(digests.filter(|_| !stripes.is_empty()).map(|digests| OutlinedPage { stripes, digests }));
         for (index, stripe) in page.records.into_iter().enumerate() {
             self.acquire_stripe(context, stripe, StripeKind::Data, (index < urgent_count).then_some(index));
         }
@@ -475,13 +574,51 @@ impl Restore {
         Ok(())
     }
 
+    /// Once no page is on its way, fetches either the outlines of `undecided_pages` or their whole blocks.
+    fn decide_pages(&mut self, context: &mut Context) {
+        if self.undecided_pages.is_empty() {
+            return;
+        }
+        let blocked_count = context.state.fetcher.get_fetch(self.job).blocked_count();
+        if !self.is_manifest_read() && self.unverified.len() > blocked_count {
+            return;
+        }
+        let pages = std::mem::take(&mut self.undecided_pages);
+        let is_missing = |stripe: &&Arc<Stripe>| !self.local.stripes.contains(&stripe.hash());
+        let missing = pages.iter().flat_map(|page| &page.stripes).filter(is_missing);
+        let airtime: Duration =
+            missing.map(|stripe| estimate_pull_airtime(&context.link.costs, stripe, |_| true)).sum();
+        let has_gaps = self.manifest.segments.iter().any(|segment| segment.has_gaps);
+        let is_small = airtime < context.config.min_on_demand_saving && !airtime.is_zero();
+        let reasons = [has_gaps.then_some(FullCopyReason::Gaps), is_small.then_some(FullCopyReason::SmallHistory)];
+        self.full_copy_reason = context.state.full_copy_requirement.or(reasons.into_iter().flatten().next());
+        for OutlinedPage { stripes, digests } in pages {
+            let mut has_remote_stripe = false;
+            for stripe in &stripes {
+                if self.full_copy_reason.is_some() || self.local.stripes.contains(&stripe.hash()) {
+                    self.acquire_stripe(context, stripe.clone(), StripeKind::Data, None);
+                    continue;
+                }
+                self.remote_stripes.push(stripe.hash());
+                // Devices compute digests only for a server with an epoch.
+                if self.purpose == RestorePurpose::Rebuild {
+                    self.acquire_stripe(context, stripe.clone(), StripeKind::Outline, None);
+                    has_remote_stripe = true;
+                }
+            }
+            if has_remote_stripe {
+                self.verifier.add_page(context.now, stripes, &digests);
+            }
+        }
+    }
+
     fn acquire_attachments(
         &mut self,
         context: &mut Context,
         stripes: Vec<Arc<Stripe>>,
         digests: Option<&HolderDigests>,
     ) {
-        let digests = digests.filter(|_| self.manifest.restore_policy == RestorePolicy::Records);
+        let digests = digests.filter(|_| self.manifest.restore_policy != RestorePolicy::Full);
         if !self.may_leave_attachments || digests.is_none() && !context.config.defers_attachments {
             return stripes.into_iter().for_each(|stripe| self.acquire_stripe(context, stripe, StripeKind::Data, None));
         }

@@ -5,6 +5,7 @@ use std::ops::RangeInclusive;
 
 use bytes::Bytes;
 use pallas_codec::entry::WritePosition;
+use pallas_codec::erasure::decode_range;
 use pallas_codec::hash::Hash;
 use pallas_codec::keyring::{KeyId, Keyring};
 use pallas_wire::content::ContentChunk;
@@ -12,7 +13,9 @@ use pallas_wire::query::{Query, QueryResult};
 use pallas_wire::stripe::{FragmentId, Stripe, StripeContent, verify_stripe};
 
 use super::coding::{StripeCoder, decrypt_metadata, encrypt_metadata};
-use super::effect::{LocalInventory, Reencryption, SegmentListing, Work, WorkError, WorkOutput};
+use super::effect::{
+    CodedRange, LocalInventory, Reencryption, SegmentListing, StripeRange, Work, WorkError, WorkOutput,
+};
 use super::manifest::HolderDigests;
 use crate::erasure::{ErasedValues, ErasureSurvey};
 use crate::salvage::{QueryFailure, read_writes};
@@ -36,6 +39,11 @@ pub trait WorkspaceIo {
     fn write_fragment(&mut self, id: FragmentId, fragment: Bytes) -> WorkResult<()>;
     fn retain_stripes(&mut self, hashes: BTreeSet<Hash>) -> WorkResult<()>;
     fn ingest_stripe(&mut self, hash: Hash, stripe: &[u8]) -> WorkResult<()>;
+    /// Returns whether `prefix` is the authentic outline of a stripe.
+    fn ingest_outline(&mut self, content: StripeContent, prefix: &[u8]) -> bool;
+    /// Returns the stripes of those of `ranges` that are not authentic.
+    fn store_ranges(&mut self, ranges: Vec<(StripeRange, Bytes)>) -> WorkResult<Vec<Hash>>;
+    fn set_outline_writing(&mut self, writes_outlines: bool);
     /// See [`Work::InstallPartialSegments`].
     fn allow_pending_attachments(&mut self);
     fn install_segments(&mut self, listings: &[SegmentListing]) -> WorkResult<()>;
@@ -79,6 +87,18 @@ pub fn run_work(io: &mut impl WorkspaceIo, keyring: &Keyring, work: Work) -> Wor
         Work::IngestStripe(hash) => {
             let stripe = read_verified_stripe(io, hash)?;
             io.ingest_stripe(hash, &stripe).map(|()| WorkOutput::Verified(hash))
+        }
+        Work::IngestOutline { content, data_count, prefixes } => {
+            let range = StripeRange { hash: content.hash, offset: 0, length: content.outline_size };
+            let (_, prefix) = decode_coded_range(CodedRange { range, data_count, extracts: prefixes });
+            Ok(WorkOutput::OutlineRead { hash: content.hash, is_authentic: io.ingest_outline(content, &prefix) })
+        }
+        Work::StoreRanges(ranges) => {
+            io.store_ranges(ranges.into_iter().map(decode_coded_range).collect()).map(WorkOutput::Filtered)
+        }
+        Work::SetOutlineWriting(writes_outlines) => {
+            io.set_outline_writing(writes_outlines);
+            Ok(WorkOutput::Done)
         }
         Work::VerifyStripe(hash) => read_verified_stripe(io, hash).map(|_| WorkOutput::Verified(hash)),
         Work::InstallSegments(listings) => io.install_segments(&listings).map(|()| WorkOutput::Done),
@@ -149,6 +169,12 @@ fn read_verified_stripe(io: &mut impl WorkspaceIo, hash: Hash) -> WorkResult<Byt
     Ok(stripe)
 }
 
+/// Inconsistent extracts give no bytes, which fail their authentication like wrong ones.
+fn decode_coded_range(CodedRange { range, data_count, extracts }: CodedRange) -> (StripeRange, Bytes) {
+    let extracts = extracts.into_iter().map(|(index, extract)| (usize::from(index), extract));
+    (range, decode_range(data_count, range.get_bytes(), extracts).unwrap_or_default().into())
+}
+
 fn collect_fragments(
     io: &mut impl WorkspaceIo,
     keyring: &Keyring,
@@ -188,7 +214,7 @@ fn digest_fragments(io: &mut impl WorkspaceIo, keyring: &Keyring, stripes: &[Str
 
 fn write_metadata(io: &mut impl WorkspaceIo, keyring: &Keyring, payload: &[u8]) -> WorkResult<StripeContent> {
     let stripe = encrypt_metadata(keyring, payload)?;
-    let content = StripeContent { hash: Hash::compute(&stripe), size: stripe.len() as u32 };
+    let content = StripeContent::from_stripe(Hash::compute(&stripe), &stripe);
     io.write_stripe(content.hash, stripe.into())?;
     Ok(content)
 }

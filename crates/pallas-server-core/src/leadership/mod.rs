@@ -120,6 +120,10 @@ impl Leadership {
         if let Some(hashes) = ordered_losses.or(adopted_value.find_unpublished_losses()) {
             context.archive.permit_losses(hashes.clone());
         }
+        if certificate.order.is_some() || adopted_value.branches.iter().any(|branch| !branch.missing_ranges.is_empty())
+        {
+            context.archive.require_full_copy(crate::archive::FullCopyReason::Recovery);
+        }
         let excluded = certificate.order.as_ref().map(|order| order.request.get_excluded_members());
         let mut leadership = Self {
             abridged_certificate: Arc::new((&certificate).into()),
@@ -392,6 +396,9 @@ impl Leadership {
             }
             (StoreEvent::ReceiptsFound { lookup, receipts }, Phase::Serving(service)) => {
                 service.on_receipts_found(context, &self.roster, lookup, receipts);
+            }
+            (StoreEvent::RecordsFetched(fetched), Phase::Serving(service)) => {
+                service.on_records_fetched(context, fetched)
             }
             (StoreEvent::BundlePrepared { number, encoded }, Phase::Serving(service)) => {
                 service.on_bundle_prepared(number, encoded);

@@ -22,6 +22,7 @@ mod producer_table;
 mod push;
 mod reads;
 mod recent_deletions;
+mod record_fetches;
 mod salvage;
 mod shared_tags;
 mod snapshots;
@@ -158,6 +159,7 @@ impl Service {
         let startup_duration = MAX_STARTUP_DURATION.min(STARTUP_AIRTIME_PER_DEVICE.mul_f64(device_weight));
         let mut admission = Admission::new(last_writes, erasures, !value.loss_reports.is_empty());
         admission.enrolments = Enrolments::new(enrolments);
+        admission.queues.set_record_gate(context.archive.has_remote_blocks());
         admission.format_level = context.archive.get_format_level();
         Self {
             admission,
@@ -226,7 +228,8 @@ impl Service {
         let branch = roster.epoch().branch();
         match request {
             ClientRequest::Inquire(write_ids) => {
-                find_receipts(context, roster, write_ids, LookupPurpose::Inquiry(connection))
+                let may_have_gaps = self.admission.may_have_gaps;
+                find_receipts(context, roster, write_ids, LookupPurpose::Inquiry { connection, may_have_gaps })
             }
             ClientRequest::RequestCredit { bytes } => {
                 self.turns.push_upload(context, connection, Upload::LargeWrite { byte_count: bytes })
@@ -439,6 +442,7 @@ impl Service {
         self.salvage.admit_planned_writes(context, &mut self.admission);
         self.push_erasure_writes(context.archive.take_erasure_writes());
         self.collect_placed_content(context, roster);
+        self.start_record_fetches(context, roster);
         self.reads.answer_confirmed(context, roster, replicator.rounds().last_confirmed());
         if self.get_next_round_time(context, replicator).is_some_and(|time| time <= context.now) {
             self.start_round(context, roster, replicator);
@@ -626,7 +630,7 @@ impl Service {
         receipts: Vec<Receipt>,
     ) {
         match lookup.purpose {
-            LookupPurpose::Inquiry(connection) => {
+            LookupPurpose::Inquiry { connection, .. } => {
                 roster.send_reply(context, connection, ClientReply::Logged { receipts })
             }
             LookupPurpose::Duplicates { source, mut writes } => {

@@ -1,6 +1,6 @@
 //! The offered writes that wait for a batch, served in fair order between devices.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use std::sync::Arc;
 
@@ -47,6 +47,8 @@ pub struct OfferedWrite {
     /// The value that `admitted` lacks until it enters a batch.
     pub content: Option<Arc<PendingChunk>>,
     segment_bytes: u64,
+    /// Whether the server has all that applying it will read.
+    has_records: bool,
 }
 
 impl OfferedWrite {
@@ -64,6 +66,7 @@ impl OfferedWrite {
             prerequisites: Vec::new(),
             chunk_data,
             content: None,
+            has_records: false,
         }
     }
 
@@ -100,6 +103,11 @@ pub struct OfferQueues {
     short_turns: VecDeque<Source>,
     long_turns: VecDeque<Source>,
     consecutive_short_bytes: usize,
+    /// Set while a write has to wait for its records, and the later ones of its source with it (rule S12).
+    has_record_gate: bool,
+    /// The sources that may have such a write, and no fetch yet.
+    unfetched_sources: BTreeSet<Source>,
+    fetching_sources: BTreeSet<Source>,
 }
 
 impl OfferQueues {
@@ -135,12 +143,55 @@ impl OfferQueues {
             queue.granted_bytes += offered.admitted.write.size_bytes() * usize::from(offered.is_granted);
             queue.writes.push_back(offered);
         }
+        self.unfetched_sources.extend(self.has_record_gate.then_some(source));
         self.schedule_turn(source);
+    }
+
+    pub fn has_record_gate(&self) -> bool {
+        self.has_record_gate
+    }
+
+    pub fn set_record_gate(&mut self, has_record_gate: bool) {
+        if std::mem::replace(&mut self.has_record_gate, has_record_gate) && !has_record_gate {
+            (self.unfetched_sources, self.fetching_sources) = Default::default();
+            self.schedule_all();
+        }
+    }
+
+    pub fn count_fetching_sources(&self) -> usize {
+        self.fetching_sources.len()
+    }
+
+    /// Returns the writes without records of each source that has no fetch yet. [`Self::finish_fetch`] must follow for each.
+    pub fn start_fetches(&mut self) -> Vec<(Source, Vec<AdmittedWrite>)> {
+        let mut fetches = Vec::new();
+        for source in std::mem::take(&mut self.unfetched_sources) {
+            let writes = self.queues.get(&source).into_iter().flat_map(|queue| &queue.writes);
+            let mut writes = writes.filter(|offered| !offered.has_records).peekable();
+            if writes.peek().is_some() && self.fetching_sources.insert(source) {
+                fetches.push((source, writes.map(|offered| offered.admitted.clone()).collect()));
+            }
+        }
+        fetches
+    }
+
+    /// Records that the first `write_count` writes of the fetch of `source` have their records.
+    pub fn finish_fetch(&mut self, source: Source, write_count: usize) {
+        if self.fetching_sources.remove(&source) {
+            let writes = self.queues.get_mut(&source).into_iter().flat_map(|queue| &mut queue.writes);
+            writes
+                .filter(|offered| !offered.has_records)
+                .take(write_count)
+                .for_each(|offered| offered.has_records = true);
+            self.unfetched_sources.insert(source);
+            self.schedule_turn(source);
+        }
     }
 
     /// Gives `source` a turn, if it has writes and no turn yet.
     pub fn schedule_turn(&mut self, source: Source) {
-        if let Some(queue) = self.queues.get_mut(&source).filter(|queue| !queue.is_scheduled) {
+        let is_open = |queue: &Queue| !self.has_record_gate || queue.writes[0].has_records;
+        if let Some(queue) = self.queues.get_mut(&source).filter(|queue| !queue.is_scheduled && is_open(queue)) {
             queue.is_scheduled = true;
             let is_short = queue.byte_count <= MAX_SHORT_TURN_BYTES;
             if is_short { &mut self.short_turns } else { &mut self.long_turns }.push_back(source);
@@ -168,7 +219,12 @@ impl OfferQueues {
     /// Removes the oldest write of `source` that `is_ready` accepts.
     pub fn take_write(&mut self, source: Source, is_ready: impl FnMut(&OfferedWrite) -> bool) -> Option<OfferedWrite> {
         let queue = self.queues.get_mut(&source)?;
-        let offered = queue.writes.remove(queue.writes.iter().position(is_ready)?)?;
+        let index = queue
+            .writes
+            .iter()
+            .take_while(|offered| offered.has_records || !self.has_record_gate)
+            .position(is_ready)?;
+        let offered = queue.writes.remove(index)?;
         queue.byte_count -= offered.admitted.write.size_bytes();
         queue.granted_bytes -= offered.admitted.write.size_bytes() * usize::from(offered.is_granted);
         if queue.writes.is_empty() {
@@ -179,6 +235,7 @@ impl OfferQueues {
 
     pub fn remove_source(&mut self, source: Source) {
         self.queues.remove(&source);
+        self.fetching_sources.remove(&source);
         self.short_turns.retain(|scheduled| *scheduled != source);
         self.long_turns.retain(|scheduled| *scheduled != source);
     }

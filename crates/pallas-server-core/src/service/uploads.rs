@@ -132,6 +132,8 @@ impl Service {
         let known_bytes = self.admission.queues.get_byte_count(source)
             + self.admission.bundler.sum_raw_bytes()
             + self.turns.get_status().write_count as usize * MIN_CHANGE_BYTES;
+        // Writes that wait for their records are bundled later, and encoded again.
+        let block = block.filter(|_| !self.admission.queues.has_record_gate());
         if self.has_drain_space && known_bytes >= bundle_bytes / MIN_BUNDLE_DIVISOR {
             self.admission.bundle_writes(context.now, source, if block.is_some() { usize::MAX } else { bundle_bytes });
             if let Some(block) = block {

@@ -44,6 +44,8 @@ struct SharedState {
     /// Runs the short work that transfers wait for, so that it never queues behind an ingest.
     coding_pool: ThreadPool,
     ingest_pool: ThreadPool,
+    /// Has one thread, so that reads and writes wait for no whole stripe.
+    section_pool: ThreadPool,
     /// Has one thread, so all work of a drill or of salvage runs in order.
     drill_pool: ThreadPool,
     requests: Mutex<PendingRequests>,
@@ -96,6 +98,7 @@ impl ArchiveExecutor {
             ordered_pool: Priority::Normal.create_pool("install", 1)?,
             coding_pool: Priority::Normal.create_pool("coding", CODING_THREAD_COUNT)?,
             ingest_pool: Priority::Normal.create_pool("ingest", ingest_thread_count)?,
+            section_pool: Priority::Normal.create_pool("sections", 1)?,
             drill_pool: Priority::Background.create_pool("drill", 1)?,
             requests: Mutex::default(),
             copy,
@@ -119,6 +122,7 @@ impl ArchiveExecutor {
             // A thread of its own, so that a seal never queues behind a merge.
             Work::BuildSegment { .. } | Work::RewriteSegment { .. } | Work::SurveyErasures { .. } => None,
             Work::MergeKeyRange { .. } | Work::ReencryptSegment(_) | Work::FilterStripesByKey { .. } => None,
+            Work::StoreRanges(_) => Some(&self.0.section_pool),
             Work::IngestStripe(_) => Some(&self.0.ingest_pool),
             _ => Some(&self.0.coding_pool),
         };

@@ -9,12 +9,13 @@ use pallas_codec::entry::WritePosition;
 use pallas_codec::hash::Hash;
 use pallas_codec::keyring::KeyId;
 use pallas_server_core::archive::worker::{WorkResult, WorkspaceIo};
-use pallas_server_core::archive::{LocalInventory, Reencryption, SegmentListing, WorkError, WorkOutput};
+use pallas_server_core::archive::{LocalInventory, Reencryption, SegmentListing, StripeRange, WorkError, WorkOutput};
 use pallas_server_core::erasure::{ErasedValues, ErasureSurvey};
 use pallas_server_core::salvage::QueryFailure;
 use pallas_wire::content::ContentChunk;
 use pallas_wire::query::{Query, QueryResult};
 use pallas_wire::stripe::{FragmentId, StripeContent};
+use parking_lot::Mutex;
 
 use super::stripe_files::{FileId, StripeFiles};
 use crate::seed_reads::{STRIPE_TIMEOUT, read_with_timeout};
@@ -37,9 +38,15 @@ impl DiskWorkspace {
     }
 
     fn write_segment(&self, build: impl FnOnce(StripeSink<'_>) -> Result<BuiltSegment, StoreError>) -> WorkResult {
-        let segment = build(&|hash, stripe| self.files.write_file(FileId::Stripe(hash), &stripe))?;
+        let new_contents = Mutex::new(BTreeMap::new());
+        let segment = build(&|hash, stripe| {
+            new_contents.lock().insert(hash, StripeContent::from_stripe(hash, &stripe));
+            self.files.write_file(FileId::Stripe(hash), &stripe)
+        })?;
+        // The manifest has the size of the outline of each reused stripe.
         let describe_stripe = |stripe: &BuiltStripe| {
-            Ok(StripeContent { hash: stripe.hash, size: stripe.size.try_into().map_err(WorkError::from_cause)? })
+            let content = StripeContent::new(stripe.hash, stripe.size.try_into().map_err(WorkError::from_cause)?);
+            Ok(new_contents.lock().remove(&stripe.hash).unwrap_or(content))
         };
         let stripes = segment.stripes.iter().map(describe_stripe).collect::<WorkResult<_>>()?;
         let attachment_count = segment.stripes.iter().filter(|stripe| stripe.is_attachment).count();
@@ -102,6 +109,18 @@ impl WorkspaceIo for DiskWorkspace {
         Ok(())
     }
 
+    fn ingest_outline(&mut self, content: StripeContent, prefix: &[u8]) -> bool {
+        self.store.ingest_outline(content, prefix).is_ok()
+    }
+
+    fn store_ranges(&mut self, ranges: Vec<(StripeRange, Bytes)>) -> WorkResult<Vec<Hash>> {
+        Ok(Vec::from_iter(self.store.store_ranges(ranges)?))
+    }
+
+    fn set_outline_writing(&mut self, writes_outlines: bool) {
+        self.store.set_outline_writing(writes_outlines);
+    }
+
     fn allow_pending_attachments(&mut self) {
         self.store.allow_pending_attachments();
     }
@@ -132,7 +151,7 @@ impl WorkspaceIo for DiskWorkspace {
         self.files.write_file(FileId::Stripe(hash), &stripe)?;
         // A batch that names the stripe counts as durable here (rule T2).
         self.files.sync_directory()?;
-        Ok(StripeContent { hash, size: stripe.len() as u32 })
+        Ok(StripeContent::from_stripe(hash, &stripe))
     }
 
     fn decode_content(&self, stripe: &[u8]) -> WorkResult<Vec<ContentChunk>> {
@@ -157,7 +176,7 @@ impl From<StoreError> for WorkError {
         match error {
             // The store has already tried the local stripe, so the archive must pull it from the devices.
             StoreError::Damaged { file } => Self::Damaged(file.id),
-            StoreError::StripePending { hash } => Self::Damaged(hash),
+            StoreError::Pending(missing) => Self::Damaged(missing.hash),
             StoreError::Io(error) => error.into(),
             error => Self::from_cause(error),
         }

@@ -1,16 +1,14 @@
-//! Holds the reads of attachments whose stripes the server is still fetching from the devices.
+//! Holds the reads whose data the server is still fetching from the devices.
 
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
-use pallas_codec::hash::Hash;
+use crate::store::MissingData;
 
-/// After this time the reader is told that the attachment is being restored. Its holders are probably absent.
-const TIMEOUT: Duration = Duration::from_secs(10);
-const POLL_INTERVAL: Duration = Duration::from_millis(20);
+const POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 struct PendingRead {
-    stripe: Hash,
+    missing: MissingData,
     deadline: Instant,
     resume: Box<dyn FnOnce() + Send>,
 }
@@ -20,20 +18,20 @@ struct PendingRead {
 pub(super) struct PendingReads(mpsc::Sender<PendingRead>);
 
 impl PendingReads {
-    pub fn start(has_stripe: impl Fn(Hash) -> bool + Send + 'static) -> std::io::Result<Self> {
+    pub fn start(has_data: impl Fn(MissingData) -> bool + Send + 'static) -> std::io::Result<Self> {
         let (sender, receiver) = mpsc::channel();
-        std::thread::Builder::new().name("pending-reads".into()).spawn(move || resume_reads(&receiver, has_stripe))?;
+        std::thread::Builder::new().name("pending-reads".into()).spawn(move || resume_reads(&receiver, has_data))?;
         Ok(Self(sender))
     }
 
-    /// Calls `resume` on its thread once `stripe` is ingested or [`TIMEOUT`] has passed.
-    pub fn add_read(&self, stripe: Hash, resume: impl FnOnce() + Send + 'static) {
-        let read = PendingRead { stripe, deadline: Instant::now() + TIMEOUT, resume: Box::new(resume) };
+    /// Calls `resume` on its thread once `missing` has arrived, or at `deadline`.
+    pub fn add_read(&self, missing: MissingData, deadline: Instant, resume: impl FnOnce() + Send + 'static) {
+        let read = PendingRead { missing, deadline, resume: Box::new(resume) };
         self.0.send(read).expect("the thread runs until its sender is dropped");
     }
 }
 
-fn resume_reads(receiver: &mpsc::Receiver<PendingRead>, has_stripe: impl Fn(Hash) -> bool) {
+fn resume_reads(receiver: &mpsc::Receiver<PendingRead>, has_data: impl Fn(MissingData) -> bool) {
     let mut reads = Vec::new();
     loop {
         match receiver.recv_timeout(if reads.is_empty() { Duration::MAX } else { POLL_INTERVAL }) {
@@ -42,6 +40,6 @@ fn resume_reads(receiver: &mpsc::Receiver<PendingRead>, has_stripe: impl Fn(Hash
             Err(RecvTimeoutError::Disconnected) => return,
         }
         let now = Instant::now();
-        reads.extract_if(.., |read| read.deadline <= now || has_stripe(read.stripe)).for_each(|read| (read.resume)());
+        reads.extract_if(.., |read| read.deadline <= now || has_data(read.missing)).for_each(|read| (read.resume)());
     }
 }

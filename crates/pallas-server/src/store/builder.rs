@@ -79,12 +79,13 @@ pub(super) struct SegmentBuilder<'a> {
     pub priority: Priority,
     /// Whether the new blocks get the compact form, because the disk has no space to decode a segment of this size.
     is_compact: bool,
+    pub writes_outlines: bool,
     limiter: EncoderLimiter,
 }
 
 impl<'a> SegmentBuilder<'a> {
     pub fn new(
-        SharedState { files, ingester, .. }: &'a SharedState,
+        SharedState { files, ingester, writes_outlines, .. }: &'a SharedState,
         view: &'a View,
         positions: &'a PositionRange,
         erased_values: &'a ErasedValues,
@@ -111,6 +112,7 @@ impl<'a> SegmentBuilder<'a> {
             files,
             ingester,
             is_compact,
+            writes_outlines: writes_outlines.load(std::sync::atomic::Ordering::Relaxed),
             view,
             positions,
             erased_values,
@@ -240,6 +242,7 @@ impl<'a> SegmentBuilder<'a> {
             if is_seal { TrainingLimits::QUICK } else { TrainingLimits::FULL },
         );
         let builder = if cfg!(test) { builder.with_sections(true) } else { builder };
+        let builder = if self.writes_outlines { builder.with_small_tables() } else { builder };
         let contents = BlockSplitter {
             entries: self.scan_entries(false).peekable(),
             snapshot_collector: None,
@@ -310,14 +313,18 @@ impl<'a> SegmentBuilder<'a> {
         sink: StripeSink<'_>,
     ) -> Result<(Block, Vec<ExternalValue>)> {
         let values = self.extract_external_values(&mut entries, placed, sink)?;
-        let metadata = BlockMetadata {
+        let mut metadata = BlockMetadata {
             value_bytes: entries.iter().map(|entry| entry.value.len() as u64).sum(),
             segment_raw_bytes,
             value_references: values.iter().map(|value| value.reference).collect(),
             snapshots,
             lost_entry_count: self.view.count_lost_entries(),
+            outline_index_ids: None,
         };
-        let encode = || encode_block_stripe(&self.files.keyring, dictionary, &entries, &metadata);
+        let encode = || match self.encode_outlined_stripe(dictionary, &entries, &mut metadata)? {
+            Some(stripe) => Ok(stripe),
+            None => encode_block_stripe(&self.files.keyring, dictionary, &entries, &metadata),
+        };
         let (id, stripe) = self.limiter.run_encoder(&entries, encode)?;
         let (name, stripe_size) = (FileName { kind: FileKind::Block, id }, stripe.len() as u64);
         let block = match self.is_compact {

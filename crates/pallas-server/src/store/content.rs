@@ -144,7 +144,8 @@ impl SegmentBuilder<'_> {
     fn create_pack(&self, entries: &[&LogEntry], sink: StripeSink<'_>) -> Result<Vec<ExternalValue>> {
         let salt = u128::from(entries[0].position.0).to_le_bytes();
         let (hash, stripe) = encode_content(self.files, salt, entries.iter().copied().map(create_chunk).collect())?;
-        let values = create_values(self.files, StripeContent { hash, size: stripe.len() as u32 }, entries)?;
+        let values =
+            create_values(self.files, StripeContent { outline_size: 0, hash, size: stripe.len() as u32 }, entries)?;
         sink(hash, stripe)?;
         Ok(values)
     }

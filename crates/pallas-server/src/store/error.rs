@@ -9,6 +9,14 @@ use super::file_name::FileName;
 
 pub(super) type Result<T, E = StoreError> = std::result::Result<T, E>;
 
+/// A part of the history that is only on the devices so far.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct MissingData {
+    pub hash: Hash,
+    /// The index of the section of that stripe, which the store has requested. `None` if the whole stripe is needed.
+    pub section: Option<usize>,
+}
+
 #[derive(Debug, thiserror::Error)]
 pub enum StoreError {
     #[error("record store I/O failed: {0}")]
@@ -16,9 +24,9 @@ pub enum StoreError {
     /// The store has deleted the file. For a block file, the caller must ingest its stripe again.
     #[error("record store file {file} is missing or damaged")]
     Damaged { file: FileName },
-    /// The read can succeed once the stripe with `hash` is ingested.
-    #[error("the stripe {hash} of an attachment is not restored yet")]
-    StripePending { hash: Hash },
+    /// The read can get further once [`super::RecordStore::has_data`] holds.
+    #[error("the server has not copied stripe {} from the devices yet; `pallas status` shows its progress", .0.hash)]
+    Pending(MissingData),
     #[error("write {0} lacks the content that its batch names")]
     MissingContent(pallas_codec::entry::WriteId),
     #[error("a stripe cannot be read: {0}")]

@@ -12,7 +12,7 @@ use pallas_codec::hash::Hash;
 use pallas_wire::collection::CHUNK_COLLECTION;
 
 use super::content::find_packed_value;
-use super::error::{Result, StoreError};
+use super::error::{MissingData, Result, StoreError};
 use super::file_name::{FileKind, FileName};
 use super::files::FileSet;
 use super::page_file::PageFile;
@@ -78,7 +78,7 @@ impl ExternalValue {
     pub fn read_value(&self, key: &RecordKey) -> Result<Bytes> {
         match self.availability {
             Availability::Pending if !self.file.has_valid_root() => {
-                Err(StoreError::StripePending { hash: self.reference.stripe_hash })
+                Err(StoreError::Pending(MissingData { hash: self.reference.stripe_hash, section: None }))
             }
             Availability::Placeholder => Ok(vec![0; self.reference.value_size as usize].into()),
             _ => match self.file.read_content::<Bytes>()? {

@@ -14,12 +14,15 @@ use parking_lot::Mutex;
 use super::error::StoreError;
 use super::file_name::{FileKind, FileName};
 use super::page_file::{PageCaches, PageFile};
+use super::remote::RemoteBlocks;
 use crate::disk_watchdog::{watch_durable_write, watch_operation};
 
 pub(super) struct FileSet {
     directory: PathBuf,
     pub keyring: Keyring,
     pub caches: Arc<PageCaches>,
+    /// The blocks that have no file yet.
+    pub remote: Arc<RemoteBlocks>,
     /// The files that a view or a build still refers to.
     handles: Mutex<HashMap<PathBuf, Weak<PageFile>>>,
 }
@@ -31,7 +34,8 @@ impl FileSet {
             std::fs::create_dir_all(directory.join(kind.get_directory_name()))?;
         }
         let (directory, keyring) = (directory.to_owned(), keyring.clone());
-        let files = Self { directory, keyring, caches: Arc::default(), handles: Mutex::default() };
+        let remote = RemoteBlocks::open(&directory)?.into();
+        let files = Self { directory, keyring, remote, caches: Arc::default(), handles: Mutex::default() };
         files.remove_unused_files(FileKind::Staged)?;
         Ok(files)
     }

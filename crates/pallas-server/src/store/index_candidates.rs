@@ -40,13 +40,13 @@ pub(super) fn find_entry_terms(definition: &IndexDefinition, entry: &LogEntry) -
     definition.find_change_terms(entry.operation, &entry.value).filter(|_| !may_have_external_value(entry))
 }
 
-/// Scans `block` once, and passes each candidate to `visit` with the index of its definition in `definitions`.
-pub(super) fn visit_block_candidates(
-    block: &Block,
+/// Passes each candidate of the `entries` of one block to `visit`, with the index of its definition in `definitions`.
+pub(super) fn visit_candidates(
+    entries: impl Iterator<Item = Result<LogEntry>>,
     definitions: &[&IndexDefinition],
     mut visit: impl FnMut(usize, Candidate<'_>) -> Result<()>,
 ) -> Result<()> {
-    let (mut entries, mut versions) = (block.scan_all().peekable(), Vec::new());
+    let (mut entries, mut versions) = (entries.peekable(), Vec::new());
     while let Some(entry) = entries.next().transpose()? {
         if replaces_record(&entry) {
             versions.clear();
@@ -79,7 +79,7 @@ pub(super) fn collect_block_candidates(
     definitions: &[&IndexDefinition],
 ) -> Result<Vec<BlockCandidates>> {
     let (mut candidate_lists, mut byte_count) = (vec![BlockCandidates::default(); definitions.len()], 0);
-    visit_block_candidates(block, definitions, |index, candidate| {
+    visit_candidates(block.scan_all(), definitions, |index, candidate| {
         match candidate {
             Candidate::Row(row) => {
                 byte_count += measure_row(&row);

@@ -12,6 +12,7 @@ use super::files::FileSet;
 use super::index_candidates::measure_row;
 use super::page_file::PageFile;
 use super::page_writer::PageFileWriter;
+use super::remote::OutlineRun;
 use super::rows::Rows;
 use super::table::{Row, Table};
 
@@ -31,9 +32,9 @@ impl Row for IndexCursor {
 }
 
 #[derive(Clone)]
-pub(super) struct IndexRun {
-    pub file: Arc<PageFile>,
-    table: Table<IndexCursor>,
+pub(super) enum IndexRun {
+    Local { file: Arc<PageFile>, table: Table<IndexCursor> },
+    Outlines(Arc<OutlineRun>),
 }
 
 /// Writes the candidates of a group of blocks as one run, or as several if they exceed [`MAX_RUN_BYTES`].
@@ -68,7 +69,7 @@ impl<'a> RunWriter<'a> {
         self.rows.dedup();
         let mut writer = PageFileWriter::new(self.files, name);
         let table = Table::write_rows(&mut writer, &std::mem::take(&mut self.rows));
-        self.runs.push(IndexRun { file: writer.finish(&(&table, self.runs.len()))?, table });
+        self.runs.push(IndexRun::Local { file: writer.finish(&(&table, self.runs.len()))?, table });
         self.row_bytes = 0;
         Ok(())
     }
@@ -84,7 +85,7 @@ impl IndexRun {
         let open_run = |name| -> Result<(Self, usize)> {
             let file = files.get_handle(name);
             let (table, earlier_count) = file.read_root()?;
-            Ok((Self { file, table }, earlier_count))
+            Ok((Self::Local { file, table }, earlier_count))
         };
         let (last_run, earlier_count) = open_run(name)?;
         let earlier_runs = (0..earlier_count).map(|index| Ok(open_run(get_part_name(name, index))?.0));
@@ -92,9 +93,14 @@ impl IndexRun {
     }
 
     pub fn scan_rows<'a>(&self, start: IndexCursor, order: SortOrder) -> Rows<'a, IndexCursor> {
-        match order {
-            SortOrder::Ascending => self.table.scan_forward(self.file.clone(), start),
-            SortOrder::Descending => self.table.scan_backward(self.file.clone(), start),
+        match (self, order) {
+            (Self::Local { file, table }, SortOrder::Ascending) => table.scan_forward(file.clone(), start),
+            (Self::Local { file, table }, SortOrder::Descending) => table.scan_backward(file.clone(), start),
+            (Self::Outlines(run), _) => run.clone().scan_rows(start, order),
         }
+    }
+
+    pub fn is_in_file(&self, name: FileName) -> bool {
+        matches!(self, Self::Local { file, .. } if file.name == name)
     }
 }

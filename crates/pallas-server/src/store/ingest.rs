@@ -42,6 +42,8 @@ struct EncodedBlock {
     stripe_size: u64,
     block: bytes::Bytes,
     metadata: BlockMetadata,
+    /// Serializing `metadata` omits this part of it.
+    outline_index_ids: Option<Vec<Hash>>,
     form: BlockForm,
 }
 
@@ -79,6 +81,9 @@ impl Ingester {
         let (stripe_hash, stripe_size) = (Hash::compute(stripe), stripe.len() as u64);
         let (block, metadata, form) = match decrypt_payload(&files.keyring, stripe)? {
             StripePayload::Block { block, metadata } => (block, BlockMetadata::decode(&metadata)?, form),
+            StripePayload::Outlined(outlined) => {
+                outlined.decode_parts().map(|(block, metadata)| (block, metadata, form))?
+            }
             StripePayload::BlockWithoutMetadata(block) => (block, BlockMetadata::default(), BlockForm::Decoded),
             StripePayload::Value(block) => return ingest_value(files, stripe_hash, &block),
             StripePayload::Content { chunks, .. } => {
@@ -89,14 +94,18 @@ impl Ingester {
                 return self.ingest_deferred_blocks(files, header.dictionary_hash);
             }
         };
-        self.ingest_block(files, &EncodedBlock { stripe_hash, stripe_size, block, metadata, form })
+        let outline_index_ids = metadata.outline_index_ids.clone();
+        self.ingest_block(files, &EncodedBlock { stripe_hash, stripe_size, block, metadata, outline_index_ids, form })
     }
 
-    /// Opens the decoded form of the block in the stripe `id`, or else its compact form.
+    /// Opens the decoded form of the block in the stripe `id`, or else its compact form, or else its outline.
     pub fn open_block(&self, files: &FileSet, id: Hash) -> Result<Block> {
         let find_dictionary = |hash| self.state.lock().find_dictionary(files, hash);
         let open_form = |kind| Block::open(files, FileName { kind, id }, find_dictionary);
-        open_form(FileKind::Block).or_else(|_| open_form(FileKind::CompactBlock))
+        let open_local_form = || open_form(FileKind::Block).or_else(|_| open_form(FileKind::CompactBlock));
+        // The stripe may arrive between the first two attempts.
+        open_local_form()
+            .or_else(|_| files.remote.open_block(files, id, find_dictionary).unwrap_or_else(open_local_form))
     }
 
     /// Returns the dictionary with `hash`, or `None` while a part has no file. Other calls do not wait for its decoding.
@@ -159,7 +168,9 @@ impl Ingester {
             state.deferred_blocks.extract_if(|_, block| block.dictionary_hash == dictionary_hash).collect();
         drop(state);
         let write_deferred = |(_, block): (Hash, DeferredBlock)| {
-            self.write_block(files, &block.file.read_content()?, Some((dictionary_hash, &dictionary)))
+            let mut encoded: EncodedBlock = block.file.read_content()?;
+            encoded.metadata.outline_index_ids = encoded.outline_index_ids.take();
+            self.write_block(files, &encoded, Some((dictionary_hash, &dictionary)))
         };
         map_in_parallel(blocks.into_iter().map(Ok), Priority::Normal, write_deferred).map(drop)
     }
@@ -170,7 +181,7 @@ impl Ingester {
         encoded: &EncodedBlock,
         dictionary: Option<(Hash, &Dictionary)>,
     ) -> Result<()> {
-        let EncodedBlock { stripe_hash: id, stripe_size, ref block, ref metadata, form } = *encoded;
+        let EncodedBlock { stripe_hash: id, stripe_size, ref block, ref metadata, form, .. } = *encoded;
         let is_segment_large = metadata.segment_raw_bytes >= MIN_COMPACT_SEGMENT_BYTES;
         if (form == BlockForm::Compact || (form == BlockForm::Automatic && is_segment_large))
             && let Some((dictionary_hash, dictionary)) = dictionary
@@ -186,6 +197,9 @@ impl Ingester {
             let dictionary = dictionary.map_or(&empty_dictionary, |(_, dictionary)| dictionary);
             dictionary.visit_entries(block, &mut |entry| writer.push_entry(&entry))?;
             writer.finish(metadata, stripe_size, dictionary_hash)?;
+        }
+        if files.remote.has_block(id) {
+            return files.remote.complete_block(id, || self.open_block(files, id));
         }
         self.new_blocks.lock().push(id);
         Ok(())

@@ -87,6 +87,7 @@ fn run_pass(shared: &SharedState, prefetcher: &mut IndexPrefetcher) -> Result<()
         segment.list_blocks().for_each(|block| prefetcher.remove_block(block));
     }
     shared.notify_index_built();
+    super::remote::reopen_copied_segments(shared)?;
     // Before the first installation, the runs of an earlier process may still be of use.
     if !view.segments.is_empty() {
         files.remove_unused_files(FileKind::Index)?;

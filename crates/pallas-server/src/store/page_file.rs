@@ -17,7 +17,7 @@ use super::error::{Result, StoreError};
 use super::file_name::FileName;
 use super::page::{PageCodec, PageLocation};
 
-pub(super) const FORMAT: Format = Format::new("page file", 4);
+pub(super) const FORMAT: Format = Format::new("page file", 5);
 
 /// Holds the version byte and the root's location, padded with zeros, and then the id of the file's key.
 pub(super) const HEADER_SIZE: usize = 24;

@@ -6,6 +6,7 @@
 
 use std::collections::HashSet;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use itertools::Itertools;
 use pallas_codec::block::Dictionary;
@@ -16,6 +17,7 @@ use super::block::{Block, EntryKey, is_entry_before};
 use super::builder::{BlockContent, BuiltSegment, SegmentBuilder, split_blocks};
 use super::dictionary::{DictionaryPart, write_dictionary};
 use super::error::Result;
+use super::outlined_stripe::OutlineRequirement;
 use super::rows::{merge_rows, take_rows_while};
 use super::segment::{Segment, partition_into_runs};
 use super::snapshots::SnapshotCollector;
@@ -40,9 +42,10 @@ impl RecordStore {
 
     /// Returns the positions of the oldest segment for which [`Self::merge_key_range`] has work left.
     pub fn find_unmerged_segment(&self) -> Option<PositionRange> {
-        let view = self.shared.get_view();
+        let (view, writes_outlines) = (self.shared.get_view(), self.shared.writes_outlines.load(Ordering::Relaxed));
         let is_unmerged = |segment: &&Arc<Segment>| {
-            !list_unmerged_blocks(segment.list_blocks(), segment.get_newest_dictionary()).is_empty()
+            let outline = OutlineRequirement::new(writes_outlines, &view, segment.sum_raw_bytes());
+            !list_unmerged_blocks(segment.list_blocks(), segment.get_newest_dictionary(), &outline).is_empty()
         };
         view.segments.iter().find(is_unmerged).map(|segment| segment.positions.clone())
     }
@@ -71,7 +74,8 @@ impl SegmentBuilder<'_> {
                 (Arc::new(Dictionary::decode(&encoded)?), encoded.len() as u64)
             }
         };
-        let unmerged = list_unmerged_blocks(self.list_input_blocks(), dictionary.get_hash());
+        let outline = self.get_outline_requirement();
+        let unmerged = list_unmerged_blocks(self.list_input_blocks(), dictionary.get_hash(), &outline);
         let end = choose_range_end(&unmerged, max_bytes.saturating_sub(dictionary_bytes));
         let selected = unmerged.into_iter().take_while(|block| Some(&block.summary.first_key) <= end).collect_vec();
         self.check_free_space(selected.iter().copied())?;
@@ -88,7 +92,7 @@ impl SegmentBuilder<'_> {
             hash == dictionary.get_hash() || used_hashes.contains(&hash)
         };
         let parts = parts.into_iter().filter(is_used).unique_by(|part| part.file.name).collect();
-        let is_last_step = list_unmerged_blocks(blocks.iter(), dictionary.get_hash()).is_empty();
+        let is_last_step = list_unmerged_blocks(blocks.iter(), dictionary.get_hash(), &outline).is_empty();
         let segment = self.join_blocks(blocks, parts, values)?;
         // The entries are the same. Only the last step builds runs that a restart finds under the segment's id.
         if !is_last_step {
@@ -107,6 +111,13 @@ impl SegmentBuilder<'_> {
     fn load_target_dictionary(&self) -> Result<Option<Arc<Dictionary>>> {
         let [input] = self.inputs[..] else { return Ok(None) };
         let Some(part) = input.dictionary_parts.last() else { return Ok(None) };
+        // Blocks with outlines need a small dictionary.
+        let has_outline = |block: &Block| {
+            block.summary.dictionary_hash == input.get_newest_dictionary() && block.summary.outline_index_ids.is_some()
+        };
+        if self.get_outline_requirement().is_required() && !input.list_blocks().any(has_outline) {
+            return Ok(None);
+        }
         match self.ingester.load_dictionary(self.files, part.summary.header.dictionary_hash)? {
             None if !input.has_gaps => Err(part.file.report_damage()),
             dictionary => Ok(dictionary),
@@ -143,12 +154,18 @@ impl SegmentBuilder<'_> {
     }
 }
 
-/// Returns `blocks` in order of their first keys, from the first that overlaps another or needs an older dictionary.
-fn list_unmerged_blocks<'a>(blocks: impl Iterator<Item = &'a Block>, dictionary_hash: Option<Hash>) -> Vec<&'a Block> {
+/// Returns `blocks` in order of their first keys, from the first that overlaps another, needs an older dictionary
+/// or does not meet `outline`.
+fn list_unmerged_blocks<'a>(
+    blocks: impl Iterator<Item = &'a Block>,
+    dictionary_hash: Option<Hash>,
+    outline: &OutlineRequirement,
+) -> Vec<&'a Block> {
     let mut blocks = blocks.sorted_by_key(|block| &block.summary.first_key).collect_vec();
     let is_unmerged = |&index: &usize| {
         let summary = &blocks[index].summary;
         summary.dictionary_hash.is_some_and(|hash| Some(hash) != dictionary_hash)
+            || !outline.is_met_by(summary)
             || blocks.get(index + 1).is_some_and(|next| next.summary.first_key <= summary.last_key)
     };
     let start = (0..blocks.len()).find(is_unmerged).unwrap_or(blocks.len());

@@ -15,7 +15,7 @@ use super::file_name::{FileKind, FileName};
 use super::indexer::SegmentIndexer;
 use super::ingest::BlockForm;
 use super::segment::Segment;
-use super::stripe::{BlockMetadata, StripePayload, StripeSink, decrypt_payload, encrypt_payload};
+use super::stripe::{BlockMetadata, StripePayload, StripeSink, ValueReference, decrypt_payload, encrypt_payload};
 use super::workers::{Priority, map_in_parallel};
 
 /// The new stripe of each replaced one.
@@ -82,19 +82,24 @@ impl RecordStore {
         let files = &self.shared.files;
         let mut payload =
             decrypt_payload(&files.keyring, &self.shared.load_stripe(file).ok_or(StoreError::Damaged { file })?)?;
-        if let StripePayload::Block { metadata: encoded, .. } = &mut payload {
-            let mut metadata = BlockMetadata::decode(encoded)?;
-            for reference in &mut metadata.value_references {
+        let replace_references = |references: &mut [ValueReference]| {
+            for reference in references {
                 if let Some(stripe) = replacements.get(&reference.stripe_hash) {
                     (reference.stripe_hash, reference.stripe_size) = (stripe.hash, stripe.size.into());
                 }
             }
+        };
+        if let StripePayload::Block { metadata: encoded, .. } = &mut payload {
+            let mut metadata = BlockMetadata::decode(encoded)?;
+            replace_references(&mut metadata.value_references);
             *encoded = metadata.encode_verified()?;
+        } else if let StripePayload::Outlined(block) = &mut payload {
+            replace_references(&mut block.outline.value_references);
         }
         let (hash, stripe) = encrypt_payload(&files.keyring, &payload, |actual| *actual == payload)?;
         sink(hash, stripe.clone())?;
         let form = if file.kind == FileKind::CompactBlock { BlockForm::Compact } else { BlockForm::Decoded };
         self.shared.ingester.ingest_stripe(files, &stripe, form)?;
-        Ok((file.id, StripeContent { hash, size: stripe.len() as u32 }))
+        Ok((file.id, StripeContent::from_stripe(hash, &stripe)))
     }
 }

@@ -115,7 +115,7 @@ impl RecordStore {
     }
 
     /// Lets segments be installed before their stripes with [`super::BuiltStripe::is_attachment`] are ingested. Until then,
-    /// a read that needs one fails with [`super::StoreError::StripePending`].
+    /// a read that needs one fails with [`super::StoreError::Pending`].
     pub fn allow_pending_attachments(&self) {
         self.allows_pending_attachments.store(true, Ordering::Relaxed);
     }
@@ -156,6 +156,10 @@ impl RecordStore {
     pub fn retain_stripes(&self, retained: &HashSet<Hash>) -> Result<()> {
         let files = &self.shared.files;
         self.shared.ingester.retain_deferred_blocks(retained);
+        let view = self.shared.get_view();
+        let installed: HashSet<_> =
+            view.segments.iter().flat_map(|segment| segment.list_blocks()).map(|block| block.file.name.id).collect();
+        files.remote.retain_blocks(|hash| retained.contains(&hash) || installed.contains(&hash))?;
         self.shared.ingester.release_dictionaries(&self.shared.files);
         for kind in FileKind::STRIPE_KINDS {
             let _handles: Vec<_> = retained.iter().map(|&id| files.get_handle(FileName { kind, id })).collect();

@@ -23,7 +23,7 @@ use super::external_value::{Availability, ExternalValue};
 use super::file_name::FileKind;
 use super::index_run::IndexRun;
 use super::layer::{Layer, Order};
-use super::rows::{Rows, flatten_rows, merge_distinct_rows, merge_rows, take_rows_while};
+use super::rows::{Rows, merge_distinct_rows, merge_rows};
 
 pub(super) struct Segment {
     /// See [`compute_segment_id`].
@@ -129,7 +129,13 @@ impl Segment {
     }
 
     pub fn list_compact_blocks(&self) -> impl Iterator<Item = &Block> {
-        self.list_blocks().filter(|block| block.file.name.kind == FileKind::CompactBlock)
+        self.list_blocks()
+            .filter(|block| block.file.name.kind == FileKind::CompactBlock && block.get_remote_reader().is_none())
+    }
+
+    /// Yields the blocks whose range includes `key`.
+    pub fn select_key_blocks<'a>(&'a self, key: &'a RecordKey) -> impl Iterator<Item = &'a Block> {
+        self.runs.iter().flat_map(|run| run.select_blocks(key, &self.positions))
     }
 
     /// Yields lists of blocks in key order.
@@ -294,15 +300,8 @@ impl BlockRun {
     }
 
     fn scan_versions<'a>(&'a self, key: &'a RecordKey, positions: PositionRange, order: Order) -> Rows<'a, LogEntry> {
-        let (first, last) = positions.clone().into_inner();
-        let entries = order.arrange(self.select_blocks(key, &positions).iter()).flat_map(move |block| {
-            flatten_rows(block.may_contain_key(key).map(|may_contain| match order {
-                _ if !may_contain => Box::new(std::iter::empty()),
-                Order::OldestFirst => block.scan_forward((key.clone(), first)),
-                Order::NewestFirst => block.scan_backward((key.clone(), last)),
-            }))
-        });
-        take_rows_while(Box::new(entries), move |entry| entry.key == *key && positions.contains(&entry.position))
+        let blocks = order.arrange(self.select_blocks(key, &positions).iter());
+        Box::new(blocks.flat_map(move |block| block.scan_versions(key, positions.clone(), order)))
     }
 
     /// Seeks past each key, so the cost does not depend on how many versions it has.

@@ -2,6 +2,7 @@
 
 use std::collections::HashSet;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use bytes::Bytes;
 use pallas_codec::hash::Hash;
@@ -9,7 +10,7 @@ use pallas_wire::stripe::verify_stripe;
 use parking_lot::{Condvar, Mutex, RwLock};
 
 use super::dictionary::DictionaryPart;
-use super::error::{Result, StoreError};
+use super::error::{MissingData, Result, StoreError};
 use super::file_name::{FileKind, FileName};
 use super::files::FileSet;
 use super::ingest::{BlockForm, Ingester};
@@ -27,6 +28,7 @@ pub(super) struct SharedState {
     view: Mutex<Arc<View>>,
     /// Signals that the view has changed, or that one of its segments has a new index.
     view_changed: Condvar,
+    pub writes_outlines: AtomicBool,
     pub stripe_source: RwLock<Option<StripeSource>>,
 }
 
@@ -39,6 +41,7 @@ impl SharedState {
             install_lock: Mutex::default(),
             view: Mutex::default(),
             view_changed: Condvar::new(),
+            writes_outlines: AtomicBool::new(false),
             stripe_source: RwLock::default(),
         }
     }
@@ -82,8 +85,9 @@ impl SharedState {
                 Err(StoreError::Damaged { file })
                     if repaired_files.insert(file) && self.repair_file(file, repaired_files)? => {}
                 // A deferred stripe may have arrived, and its file been damaged since.
-                Err(StoreError::StripePending { hash })
+                Err(StoreError::Pending(MissingData { hash, section: None }))
                     if let file = (FileName { kind: FileKind::Value, id: hash })
+                        && !self.files.remote.has_block(hash)
                         && repaired_files.insert(file)
                         && let Some(stripe) = self.load_stripe(file) =>
                 {
@@ -123,7 +127,7 @@ impl SharedState {
         // A file that another build wrote may have had its pages at other offsets than its replacement.
         self.files.caches.clear();
         for segment in self.get_view().segments.iter() {
-            segment.indexes.lock().retain(|_, runs| runs.iter().all(|run| run.file.name != file));
+            segment.indexes.lock().retain(|_, runs| runs.iter().all(|run| !run.is_in_file(file)));
         }
         Ok(stripe.is_some() || file.kind == FileKind::Index)
     }

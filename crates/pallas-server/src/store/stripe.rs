@@ -6,13 +6,15 @@ use pallas_codec::compression::{compress, decompress};
 use pallas_codec::entry::{LogEntry, RecordKey, WritePosition};
 use pallas_codec::hash::Hash;
 use pallas_codec::keyring::Keyring;
+use pallas_codec::seekable::read_prefix_size;
 use pallas_codec::versioned::{Format, migrate};
 use serde::{Deserialize, Serialize};
 
 use super::error::{Result, StoreError};
+use super::outlined_stripe::OutlinedBlock;
 
-const FORMAT: Format = Format::new("segment stripe", 2);
-const CIPHER_DOMAIN: &str = "pallas segment stripe";
+pub(super) const FORMAT: Format = Format::new("segment stripe", 2);
+pub(super) const CIPHER_DOMAIN: &str = "pallas segment stripe";
 
 /// Receives each new stripe with its hash, in any order and from any thread.
 pub type StripeSink<'a> = &'a (dyn Fn(Hash, Bytes) -> std::io::Result<()> + Sync);
@@ -35,6 +37,9 @@ pub(super) enum StripePayload {
         /// A compressed list of [`pallas_wire::content::ContentChunk`].
         chunks: Bytes,
     },
+    /// Its stripe is a seekable ciphertext. From format level 5.
+    #[serde(skip)]
+    Outlined(Box<OutlinedBlock>),
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -56,6 +61,9 @@ pub(super) struct BlockMetadata {
     pub snapshots: Vec<Snapshot>,
     /// How many entries the log had lost to forced recoveries. `snapshots` are void once it has lost more.
     pub lost_entry_count: u64,
+    /// The indexes that the stripe's outline has, or `None` without one.
+    #[serde(skip)]
+    pub outline_index_ids: Option<Vec<Hash>>,
 }
 
 /// Names the stripe with the value of the entry at `position`. In its block, that entry has an empty value.
@@ -135,7 +143,10 @@ pub(super) fn encrypt_payload(
     payload: &StripePayload,
     is_expected: impl FnOnce(&StripePayload) -> bool,
 ) -> Result<(Hash, Bytes)> {
-    let stripe = keyring.encrypt(CIPHER_DOMAIN, &FORMAT.encode(payload));
+    let stripe = match payload {
+        StripePayload::Outlined(block) => block.encrypt(keyring),
+        payload => keyring.encrypt(CIPHER_DOMAIN, &FORMAT.encode(payload)),
+    };
     // The hash comes first, so that it also exposes a bit that flips after the check.
     let hash = Hash::compute(&stripe);
     verify_stripe(keyring, &stripe, is_expected)?;
@@ -143,6 +154,9 @@ pub(super) fn encrypt_payload(
 }
 
 pub(super) fn decrypt_payload(keyring: &Keyring, stripe: &[u8]) -> Result<StripePayload> {
+    if read_prefix_size(stripe).is_some() {
+        return Ok(StripePayload::Outlined(OutlinedBlock::decrypt(keyring, stripe)?.into()));
+    }
     let encoded = keyring.decrypt(CIPHER_DOMAIN, stripe).map_err(|error| FORMAT.report_keyring_error(error))?;
     Ok(FORMAT.decode_migrating(&encoded, &[migrate::<StripePayload, _>])?)
 }
@@ -151,7 +165,7 @@ fn verify_stripe(keyring: &Keyring, stripe: &[u8], is_expected: impl FnOnce(&Str
     decrypt_payload(keyring, stripe).ok().filter(is_expected).map(drop).ok_or(StoreError::VerificationFailed)
 }
 
-fn holds_entries(block: &[u8], dictionary: &Dictionary, expected: &[LogEntry]) -> bool {
+pub(super) fn holds_entries(block: &[u8], dictionary: &Dictionary, expected: &[LogEntry]) -> bool {
     dictionary.decode_block(block).is_ok_and(|actual| actual == expected)
 }
 

@@ -194,7 +194,7 @@ impl ArchiveMonitor {
         for page in manifest.iter_pages().filter_map(|page| manifest.get_page(page.hash())) {
             let Some(digests) = &page.digests else { continue };
             let mut stored = HolderDigests::default();
-            for stripe in &page.attachments {
+            for stripe in page.iter_deferrable_stripes() {
                 let locations = stripe.locations.iter().filter(|location| location.holder == device.id);
                 let ids = locations.map(|location| stripe.get_fragment_id(location.index));
                 ids.filter_map(|id| device.storage.read_fragment(id))

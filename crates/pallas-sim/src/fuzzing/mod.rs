@@ -44,7 +44,7 @@ pub fn run_decoders(input: &[u8]) {
             INITIAL_KEY.encrypt(BATCH_ENCRYPTION_DOMAIN, plaintext).into(),
         );
     }
-    let root = Stripe::new(StripeContent { hash: Hash::default(), size: 1 }, 1, Vec::new());
+    let root = Stripe::new(StripeContent::new(Hash::default(), 1), 1, Vec::new());
     let _ = Manifest::decode_root(Arc::new(root), input).unwrap_or_default().load_page(Hash::default(), input);
     let _ = postcard::from_bytes::<(u8, PresenceSnapshot)>(input);
 }

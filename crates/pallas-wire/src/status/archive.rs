@@ -17,6 +17,11 @@ pub enum RestorePolicy {
     /// minutes for each GB of attachments. It is off because an attachment answers `restoring` if its holders leave
     /// before it is copied. Turn it on when `pallas check` advises it. See journal/verification-in-place.md.
     Records,
+    /// The dictionaries, the outlines of the blocks and the small segments, and whatever the devices cannot verify in place
+    /// (rule S12). A rebuild then takes seconds instead of minutes, for about 9% more stored bytes. It is off because reads
+    /// and writes of a record wait if its holders leave before it is copied. Turn it on if a rebuild takes too long, and
+    /// the stable devices stay on the site. See journal/on-demand-restore.md.
+    OnDemand,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -24,9 +29,15 @@ pub struct ArchiveStatus {
     /// `None` until the root of the manifest has been read.
     #[serde(default)]
     pub restore_policy: Option<RestorePolicy>,
-    /// The size of the attachments that have no digests yet, so that every policy pulls them first.
+    /// The size of the attachments and outlined blocks that have no digests yet, so that every policy pulls them first.
     #[serde(default)]
     pub undigested_bytes: u64,
+    /// Whether the history is still being rewritten for [`RestorePolicy::OnDemand`].
+    #[serde(default)]
+    pub is_rewriting_for_policy: bool,
+    /// Why this server has copied every record before it served, although the policy is [`RestorePolicy::OnDemand`].
+    #[serde(default)]
+    pub full_copy_reason: Option<String>,
     /// The size of the sealed history before erasure coding.
     pub stored_bytes: u64,
     pub segment_count: usize,
@@ -36,7 +47,7 @@ pub struct ArchiveStatus {
     pub manifest_bytes: u64,
     /// Present while the server restores.
     pub restore: Option<RestoreStatus>,
-    /// Present while the server serves records and still restores attachments.
+    /// Present while the server serves, and still copies attachments or records.
     pub deferred_attachments: Option<DeferredStatus>,
     /// The bytes that the last complete restore had to pull from devices.
     pub restored_bytes: Option<u64>,
@@ -69,6 +80,9 @@ pub struct DeferredStatus {
     pub remaining_stripe_count: usize,
     #[serde(default)]
     pub remaining_bytes: u64,
+    /// The part of `remaining_bytes` that has records.
+    #[serde(default)]
+    pub remaining_record_bytes: u64,
     /// `None` while some of them wait for devices, and until the rate of the copy has been measured.
     #[serde(default)]
     pub remaining_seconds: Option<u64>,
@@ -231,6 +245,9 @@ pub struct ReadinessReport {
     /// The same under [`RestorePolicy::Records`], once all attachments have digests.
     #[serde(default)]
     pub records_rebuild_seconds: u64,
+    /// The same under [`RestorePolicy::OnDemand`], once the history has been rewritten for it.
+    #[serde(default)]
+    pub on_demand_rebuild_seconds: u64,
     /// What `--defer-attachments` would take off that, if it is minutes. It has no effect on the verdict.
     pub deferrable_seconds: Option<u64>,
     pub stable_device_count: usize,

@@ -231,7 +231,8 @@ mod tests {
     #[test]
     fn a_write_with_content_keeps_its_encoding_and_stores_no_value() {
         let locations = vec![FragmentLocation { holder: HolderId([3; 8]), index: 4 }];
-        let stripe = Arc::new(Stripe::new(StripeContent { hash: Hash([1; 32]), size: 2 }, 5, locations));
+        let stripe =
+            Arc::new(Stripe::new(StripeContent { outline_size: 0, hash: Hash([1; 32]), size: 2 }, 5, locations));
         let mut admitted = create_write(Authorization::default(), None);
         admitted.content = Some(ContentReference { stripe, chunk_count: 6, chunk_bytes: 7 });
         let key = RecordKey { collection: CHUNK_COLLECTION.into(), id: "patients\0upload/0".into() };

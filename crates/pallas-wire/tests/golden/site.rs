@@ -59,7 +59,7 @@ fn create_value() -> Arc<RegisterValue> {
         end: Some(POINT),
     }];
     let locations = vec![FragmentLocation { holder: HolderId::from(create_member(1)), index: 16 }];
-    let manifest = Some(Stripe::new(StripeContent { hash: HASH, size: 300 }, 17, locations));
+    let manifest = Some(Stripe::new(StripeContent { outline_size: 0, hash: HASH, size: 300 }, 17, locations));
     let archive = ArchiveRoot { sealed: POINT, manifest, deletion_floor: STAMP };
     let ranges = vec![WritePosition(18)..=WritePosition(19)];
     Arc::new(RegisterValue {

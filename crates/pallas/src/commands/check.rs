@@ -8,7 +8,7 @@ use bytesize::ByteSize;
 use clap::Args;
 use pallas_server::admin::AdminClient;
 use pallas_server_core::archive::status::{
-    Advice, Coverage, DeferredStatus, DrillOutcome, DrillReport, ReadinessReport, Verdict,
+    Advice, Coverage, DeferredStatus, DrillOutcome, DrillReport, ReadinessReport, RestorePolicy, Verdict,
 };
 use pallas_status::finding::{Detail, Finding};
 use pallas_status::keys::describe_key_problems;
@@ -40,6 +40,10 @@ struct CheckReport {
     refused_devices: Vec<Arc<str>>,
     /// Present while the server's own copy is incomplete.
     deferred_attachments: Option<DeferredStatus>,
+    /// False while the server rewrites the history for the restore policy, or computes the digests that it needs.
+    is_policy_in_effect: bool,
+    /// Why this server's rebuild has copied every record first, although the policy is `on-demand`.
+    full_copy_reason: Option<String>,
     /// A rekey that is due, and the spares that cannot open the current key.
     key_problems: Vec<Finding>,
 }
@@ -55,6 +59,9 @@ impl CheckArguments {
                 readiness.verdict = Verdict::AtRisk;
             }
             Ok(CheckReport {
+                is_policy_in_effect: readiness.restore_policy == RestorePolicy::Full
+                    || !status.archive.is_rewriting_for_policy && status.archive.undigested_bytes == 0,
+                full_copy_reason: status.archive.full_copy_reason,
                 readiness,
                 deferred_attachments: status.archive.deferred_attachments,
                 refused_devices,
@@ -94,9 +101,8 @@ impl CheckArguments {
     }
 }
 
-fn print_readiness(
-    CheckReport { readiness: report, deferred_attachments, refused_devices, key_problems }: &CheckReport,
-) {
+fn print_readiness(check: &CheckReport) {
+    let CheckReport { readiness: report, deferred_attachments, refused_devices, key_problems, .. } = check;
     println!(
         "{}\n",
         match report.verdict {
@@ -122,8 +128,19 @@ fn print_readiness(
     }
     let format_seconds = |seconds| humantime::format_duration(Duration::from_secs(seconds));
     println!("Rebuild time   about {}", format_seconds(report.expected_rebuild_seconds));
-    let [full, records] = [report.full_rebuild_seconds, report.records_rebuild_seconds].map(format_seconds);
-    println!("Restore policy {} (full: about {full}; records: about {records})", report.restore_policy);
+    let [full, records, on_demand] =
+        [report.full_rebuild_seconds, report.records_rebuild_seconds, report.on_demand_rebuild_seconds]
+            .map(format_seconds);
+    let state = match report.restore_policy {
+        RestorePolicy::Full => "",
+        _ if check.is_policy_in_effect => ", in effect",
+        _ => ", being prepared",
+    };
+    let policy = report.restore_policy;
+    println!(
+        "Restore policy {policy}{state} (full: about {full}; records: about {records}; on-demand: about {on_demand})"
+    );
+    check.full_copy_reason.iter().for_each(|reason| println!("Last rebuild   copied every record first: {reason}"));
     println!("Spare release  {} or later", report.min_spare_release);
     println!("Stable devices {}", report.stable_device_count);
     let [stored, capacity] = [report.stored_bytes, report.capacity_bytes].map(|size| ByteSize(size).display().si());
@@ -135,7 +152,7 @@ fn print_readiness(
     }
     key_problems.iter().for_each(|finding| println!("\n{} {}", finding.headline, finding.details.join(" ")));
     if let Some(deferred) = deferred_attachments {
-        println!("\nKeep all devices on: the server lacks attachments. {}", describe_remaining_copy(deferred));
+        println!("\nKeep all devices on: the server's copy is incomplete. {}", describe_remaining_copy(deferred));
     }
     if report.advises_records_policy() {
         println!(

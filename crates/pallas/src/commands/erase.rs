@@ -101,6 +101,11 @@ impl EraseArguments {
             ErasureProgress::Complete => println!(
                 "Erased {description}. Devices, standbys and backups drop their copies when they next reach the server."
             ),
+            ErasureProgress::AwaitingCopy => println!(
+                "Not complete yet ({description}). No read returns the values, but they stay stored until the server has \
+                 copied all records from the devices. It then finishes by itself, and sets `is_complete` in the collection \
+                 `_erasures`."
+            ),
             ErasureProgress::AwaitingDevices => println!(
                 "Not complete yet ({description}). No read returns the values, but they stay stored beside other records \
                  until enough devices connect to hold those as safely as now. The server then finishes by itself, and \

@@ -76,6 +76,9 @@ pub struct ServeCommand {
     /// Resolution of the attendance statistics, which cover 168 slots [default: 1h]
     #[arg(long, value_name = "DURATION", help_heading = "Tuning")]
     presence_slot: Option<humantime::Duration>,
+    /// Time that the restore policy on-demand must save, or a rebuild copies everything first [default: 5s]
+    #[arg(long, value_name = "DURATION", help_heading = "Tuning")]
+    min_on_demand_saving: Option<humantime::Duration>,
     /// Growth of the history between full merges, or time-ordered for none
     #[arg(long, value_name = "POLICY", default_value_t, help_heading = "Tuning")]
     merge_policy: MergePolicy,
@@ -96,6 +99,7 @@ impl ServeCommand {
         archive.max_voter_count = self.max_voters.map_or(archive.max_voter_count, usize::from);
         archive.max_ensemble_size = self.max_ensemble.map_or(archive.max_ensemble_size, usize::from);
         archive.presence_slot = self.presence_slot.map_or(archive.presence_slot, Into::into);
+        archive.min_on_demand_saving = self.min_on_demand_saving.map_or(archive.min_on_demand_saving, Into::into);
         let options = ServerOptions {
             credential: Credential::load(&self.credential, Role::Server)?,
             data_directory: self.data_dir,

@@ -12,7 +12,10 @@ pub enum SiteSetting {
     /// Choose what a spare copies before it serves. `pallas check` predicts the time of each policy
     RestorePolicy {
         /// `full`, the default, copies everything first. `records` has the devices verify the attachments, and copies
-        /// them while the site works; one whose holders leave before then answers `restoring` until they return
+        /// them while the site works; one whose holders leave before then answers `restoring` until they return.
+        /// `on-demand` does the same with the records, and so serves within seconds, for about 9% more storage. The spare
+        /// has then verified the history but not copied it: if most holders leave in the next minutes, reads and writes
+        /// of the records that it lacks wait for them
         #[arg(value_parser = create_policy_parser(), ignore_case = true)]
         policy: RestorePolicy,
         /// Data directory of the serving server, which runs on this computer
@@ -22,7 +25,8 @@ pub enum SiteSetting {
 }
 
 fn create_policy_parser() -> impl TypedValueParser<Value = RestorePolicy> {
-    PossibleValuesParser::new(["full", "records"]).try_map(|name| name.to_lowercase().parse::<RestorePolicy>())
+    PossibleValuesParser::new(["full", "records", "on-demand"])
+        .try_map(|name| name.to_lowercase().parse::<RestorePolicy>())
 }
 
 impl SiteSetting {
@@ -32,7 +36,11 @@ impl SiteSetting {
         server.set_restore_policy(policy)?;
         println!("The site's restore policy is now `{policy}`.");
         let undigested_bytes = server.get_status()?.archive.undigested_bytes;
-        if policy == RestorePolicy::Records && undigested_bytes > 0 {
+        if policy == RestorePolicy::OnDemand {
+            println!(
+                "The server rewrites the history for it in the background. `pallas check` says when it is in effect."
+            );
+        } else if policy == RestorePolicy::Records && undigested_bytes > 0 {
             println!(
                 "A spare still copies {} of attachments first, until the server has computed their digests.",
                 bytesize::ByteSize(undigested_bytes).display().si()

@@ -24,6 +24,7 @@ mod import_export;
 mod mixed_releases;
 mod offline_attachments;
 mod offsite;
+mod on_demand;
 mod photos;
 mod power_loss;
 mod quick_start;

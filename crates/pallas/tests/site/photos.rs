@@ -75,8 +75,8 @@ fn check_partial_copy(policy: &str, spare_arguments: &str) {
     let (code, body) = devices[1].send_get(&format!("/v1/records/{}", format_photo_key(5)));
     assert_eq!((code, &body["error"]), (503, &json!("restoring")));
     spare.wait_for_page_text("Keep all phones and tablets on");
-    site.assert_command_fails("export --data-dir spare --output export", "is not restored yet");
-    site.assert_command_fails("drill --data-dir spare", "still restoring attachments");
+    site.assert_command_fails("export --data-dir spare --output export", "has not copied stripe");
+    site.assert_command_fails("drill --data-dir spare", "still copying its history");
     site.assert_command_fails("backup --data-dir spare --output backup", "lacks stripes");
 
     obstructions.iter().for_each(|path| std::fs::remove_dir(path).unwrap());

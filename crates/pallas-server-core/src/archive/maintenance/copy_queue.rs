@@ -24,6 +24,8 @@ const UNDIGESTED_MARGIN: i32 = 2 * FAULT_BOUND as i32 - 1;
 pub(super) enum Rank {
     /// The disk has an unverified file of it, so it probably needs no transfer.
     OnDisk,
+    /// As [`Self::Margin`], for a block. Writes need those too, so they precede attachments.
+    BlockMargin(i32),
     /// How many of its connected and confirmed holders can leave.
     Margin(i32),
     Unmeasured,
@@ -38,7 +40,13 @@ impl Rank {
                 && context.state.confirmations.is_confirmed(holder)
         });
         let is_reachable = margin >= 0 || stripe.compute_margin(|holder| context.presence.is_online(holder)) >= 0;
-        if is_reachable { Self::Margin(margin) } else { Self::Unreachable }
+        let create_rank = if stripe.has_outline() { Self::BlockMargin } else { Self::Margin };
+        if is_reachable { create_rank(margin) } else { Self::Unreachable }
+    }
+
+    /// Returns whether a block has lost the margin with which it was verified in place.
+    pub fn is_endangered_block(self) -> bool {
+        matches!(self, Self::BlockMargin(margin) if margin < 2 * FAULT_BOUND as i32)
     }
 }
 
@@ -87,7 +95,7 @@ impl CopyQueue {
             return Vec::new();
         }
         if self.next_measured_index == 0 {
-            let pages = manifest.iter_pages().filter(|_| manifest.restore_policy == RestorePolicy::Records);
+            let pages = manifest.iter_pages().filter(|_| manifest.restore_policy != RestorePolicy::Full);
             let pages = pages.filter_map(|page| manifest.get_page(page.hash())).filter(|page| page.lacks_digests());
             self.undigested = pages.flat_map(|page| &page.attachments).map(|stripe| stripe.hash()).collect();
         }

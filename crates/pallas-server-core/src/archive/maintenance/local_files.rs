@@ -10,6 +10,7 @@ use super::jobs::Jobs;
 use crate::archive::context::Context;
 use crate::archive::effect::{JobId, Work, WorkError, WorkOutput, Workspace};
 use crate::archive::manifest::Manifest;
+use crate::archive::status::RestorePolicy;
 
 /// A cleanup lists every file, and no seal starts meanwhile. On a site with many attachments, the next one therefore waits
 /// this long for each stripe, unless it frees much or deletes erased values.
@@ -20,6 +21,8 @@ pub(super) struct LocalFiles {
     /// The job that installs segments and deletes unlisted files.
     pub update_job: JobId,
     is_updating: bool,
+    /// Whether the last update was a [`Work::SetOutlineWriting`].
+    is_setting_outlines: bool,
     needs_install: bool,
     needs_cleanup: bool,
     next_cleanup_at: Instant,
@@ -39,6 +42,7 @@ impl LocalFiles {
         Self {
             update_job: context.allocate_job(),
             is_updating: false,
+            is_setting_outlines: false,
             needs_install: false,
             needs_cleanup: true,
             next_cleanup_at: context.now,
@@ -86,6 +90,7 @@ impl LocalFiles {
             Err(error) if job == self.update_job => {
                 context.record_error("updating the local files", error);
                 (self.needs_install, self.needs_cleanup) = (true, true);
+                context.state.writes_outlines.take_if(|_| self.is_setting_outlines);
                 self.retry_at = context.now + context.config.retry_delay;
             }
             Err(WorkError::Damaged(_)) => {}
@@ -95,6 +100,11 @@ impl LocalFiles {
 
     /// Files are deleted only while those of the unfinished `jobs` are known, because the manifest does not list them yet.
     pub fn reconcile_files(&mut self, context: &mut Context, manifest: &Manifest, jobs: &Jobs) {
+        let writes_outlines = manifest.restore_policy == RestorePolicy::OnDemand;
+        if !self.is_updating && context.state.writes_outlines.replace(writes_outlines) != Some(writes_outlines) {
+            context.start_work(self.update_job, Workspace::Live, Work::SetOutlineWriting(writes_outlines));
+            (self.is_updating, self.is_setting_outlines) = (true, true);
+        }
         let is_cleanup_due = self.needs_cleanup && context.is_due(self.next_cleanup_at);
         let unlisted = is_cleanup_due.then(|| jobs.list_unlisted_files()).flatten();
         if !self.is_updating && (self.needs_install || unlisted.is_some()) && context.is_due(self.retry_at) {
@@ -110,7 +120,7 @@ impl LocalFiles {
                 Work::RetainStripes(listed.chain(unlisted.into_iter().flatten()).collect())
             };
             context.start_work(self.update_job, Workspace::Live, work);
-            self.is_updating = true;
+            (self.is_updating, self.is_setting_outlines) = (true, false);
         }
     }
 

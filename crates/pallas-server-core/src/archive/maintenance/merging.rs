@@ -29,7 +29,7 @@ use crate::archive::effect::{JobId, Work, WorkError, WorkOutput, Workspace};
 use crate::archive::manifest::{Manifest, Segment};
 use crate::archive::placement::{Durability, Planner, Redundancy};
 use crate::archive::space::{Balances, SpaceUse};
-use crate::archive::status::JobKind;
+use crate::archive::status::{JobKind, RestorePolicy};
 
 /// A staged segment that repair could not widen within this many presence slots is dropped.
 const STAGING_LIMIT_SLOTS: u32 = 168;
@@ -53,6 +53,8 @@ enum Survey {
 
 pub(super) struct Merger {
     survey: Survey,
+    /// False once a survey has found nothing to do, until the next finds something or the restore policy changes.
+    pub may_have_unmerged_segment: bool,
     /// When each staged segment was staged, by its first position.
     staged_at: BTreeMap<WritePosition, Instant>,
     pub is_check_due: bool,
@@ -65,6 +67,7 @@ impl Merger {
     pub fn new() -> Self {
         Self {
             survey: Survey::Due,
+            may_have_unmerged_segment: true,
             staged_at: BTreeMap::new(),
             is_check_due: true,
             last_full_merge_at: None,
@@ -85,7 +88,10 @@ impl Merger {
 
     pub fn on_surveyed(&mut self, context: &mut Context, result: Result<WorkOutput, WorkError>) {
         match result {
-            Ok(WorkOutput::Unmerged(unmerged_positions)) => self.survey = Survey::Finished { unmerged_positions },
+            Ok(WorkOutput::Unmerged(unmerged_positions)) => {
+                self.may_have_unmerged_segment = unmerged_positions.is_some();
+                self.survey = Survey::Finished { unmerged_positions };
+            }
             Ok(output) => unreachable!("a survey gave {output:?}"),
             Err(error) => {
                 context.record_error("searching for an unfinished merge", error);
@@ -99,12 +105,15 @@ impl Merger {
         let is_large = |segment| {
             2 * sum_rewritten_bytes(manifest, std::slice::from_ref(segment)) > context.config.merge_step_bytes
         };
-        if context.state.format_level >= FormatLevel::V0_5 && manifest.segments.iter().any(is_large) {
+        let may_lack_outlines = manifest.restore_policy == RestorePolicy::OnDemand;
+        if context.state.format_level >= FormatLevel::V0_5
+            && (may_lack_outlines || manifest.segments.iter().any(is_large))
+        {
             let job = context.allocate_job();
             context.start_work(job, Workspace::Live, Work::FindUnmergedSegment);
             self.survey = Survey::Running(job);
         } else {
-            self.survey = Survey::Finished { unmerged_positions: None };
+            (self.survey, self.may_have_unmerged_segment) = (Survey::Finished { unmerged_positions: None }, true);
         }
     }
 

@@ -61,11 +61,11 @@ use self::rewriting::Rewriter;
 use self::sealing::Sealer;
 use self::stripe_states::{StripeState, StripeStates};
 use super::context::Context;
-use super::effect::{AdminError, AdminReply, AdminRequest, JobId, RequestId, WorkError, WorkOutput};
+use super::effect::{AdminError, AdminReply, AdminRequest, ErasureProgress, JobId, RequestId, WorkError, WorkOutput};
 use super::manifest::{Manifest, Segment};
 use super::placement::{PlacementOutcome, Placer, Planner, Redundancy};
 use super::pull::StripeFetcher;
-use super::restore::Restore;
+use super::restore::{FullCopyReason, Restore};
 use super::space::SpaceUse;
 use super::space::get_safe_holder_count;
 use super::status::{ArchiveStatus, JobKind, RestorePolicy, SpaceStatus};
@@ -89,6 +89,7 @@ pub(super) struct Maintenance {
     pub stripe_states: StripeStates,
     /// Whether some stripe was remote at the last [`Self::run_due_work`].
     is_copy_incomplete: bool,
+    full_copy_reason: Option<FullCopyReason>,
     presence_loader: Option<PresenceLoader>,
     pub content: ContentPlacer,
     sealer: Sealer,
@@ -136,6 +137,7 @@ impl Maintenance {
             auditor,
             local_files: LocalFiles::new(context),
             is_copy_incomplete,
+            full_copy_reason: restore.full_copy_reason,
             stripe_states,
             disk_failures: DiskFailures::default(),
             presence_loader: unread_page.map(|hash| PresenceLoader::start(context, hash)),
@@ -173,6 +175,12 @@ impl Maintenance {
         body: AdminRequest,
     ) -> Result<(), AdminError> {
         match body {
+            AdminRequest::BeginImport if self.stripe_states.has_remote_blocks() => {
+                return Err(AdminError::CopyIncomplete);
+            }
+            AdminRequest::CompleteErasures if self.stripe_states.has_remote_blocks() => {
+                context.send_reply(request, Ok(AdminReply::Erasures(ErasureProgress::AwaitingCopy)))
+            }
             AdminRequest::BeginImport => self.importer.begin_session(&mut self.jobs, request)?,
             AdminRequest::ImportSegment { session, positions } => {
                 self.importer.accept_segment(self.root.sealed, request, session, positions)?
@@ -199,7 +207,7 @@ impl Maintenance {
                 context.send_reply(request, Ok(AdminReply::Queued));
             }
             AdminRequest::RunDrill if self.stripe_states.count_remote_stripes() > 0 => {
-                return Err(AdminError::RestoringAttachments);
+                return Err(AdminError::CopyIncomplete);
             }
             AdminRequest::RunDrill => self.drills.request_drill(context, &self.root, Some(request)),
         }
@@ -282,7 +290,7 @@ impl Maintenance {
             }
             HolderResponse::Deleted { .. } => self.garbage.on_deleted(holder),
             HolderResponse::Capacity { .. } | HolderResponse::Padding(_) => {}
-            HolderResponse::Digests { .. } => {}
+            HolderResponse::Digests { .. } | HolderResponse::Rows { .. } => {}
         }
     }
 
@@ -489,7 +497,7 @@ impl Maintenance {
         let have_segments_changed = previous.list_segments() != self.manifest.list_segments();
         self.local_files.on_manifest_changed(have_segments_changed);
         self.stripe_states.on_manifest_changed(context, &self.manifest);
-        self.merger.on_committed(have_segments_changed);
+        self.merger.on_committed(previous.restore_policy != self.manifest.restore_policy || have_segments_changed);
         self.rekeyer.on_committed(context.now);
     }
 
@@ -502,7 +510,7 @@ impl Maintenance {
         self.local_files.scrub_next_stripe(context, &self.manifest, self.stripe_states.create_local_filter());
         if self.stripe_states.count_remote_stripes() == 0 {
             if std::mem::take(&mut self.is_copy_incomplete) {
-                tracing::info!("restored the attachments");
+                tracing::info!("completed the copy");
                 // The next commit marks the local copy as complete.
                 self.publisher.request_publication();
             }
@@ -538,7 +546,10 @@ impl Maintenance {
     }
 
     fn start_due_jobs(&mut self, context: &mut Context) {
-        self.rewriter.run_due_work(context, &mut self.jobs, &mut self.publisher, &self.manifest);
+        // A survey reads whole histories.
+        if !self.stripe_states.has_remote_blocks() {
+            self.rewriter.run_due_work(context, &mut self.jobs, &mut self.publisher, &self.manifest);
+        }
         self.sealer.start_seal_if_due(
             context,
             &mut self.jobs,
@@ -579,15 +590,13 @@ impl Maintenance {
             }
             let is_local = self.stripe_states.create_local_filter();
             self.rekeyer.survey_if_due(context, &self.jobs, &self.manifest, self.root.sealed, is_local);
-            if !self.importer.expects_chunks(context) && !self.rewriter.is_busy(context.now) {
-                let excluded_positions = &self.rewriter.waiting_positions;
+            let remote_positions = self.stripe_states.get_remote_positions();
+            if !self.importer.expects_chunks(context)
+                && (remote_positions.is_some() || !self.rewriter.is_busy(context.now))
+            {
+                let excluded_positions = remote_positions.unwrap_or(&self.rewriter.waiting_positions);
                 self.rekeyer.start_step_if_due(context, &mut self.jobs, &self.manifest, excluded_positions, is_local);
-                self.merger.start_merge_if_due(
-                    context,
-                    &mut self.jobs,
-                    &self.manifest,
-                    &self.rewriter.waiting_positions,
-                );
+                self.merger.start_merge_if_due(context, &mut self.jobs, &self.manifest, excluded_positions);
             }
         } else {
             self.repair_manifest_if_due(context);
@@ -722,6 +731,9 @@ impl Maintenance {
         ArchiveStatus {
             is_importing: self.is_holding_admission(),
             seal_failure: self.sealer.get_failure(now),
+            is_rewriting_for_policy: self.manifest.restore_policy == RestorePolicy::OnDemand
+                && self.merger.may_have_unmerged_segment,
+            full_copy_reason: self.full_copy_reason.map(|reason| reason.to_string()),
             deferred_attachments: self.stripe_states.get_status(now, fetcher, presence),
             readiness: self.readiness.last_report.clone(),
             jobs: self.jobs.iter_statuses().chain(self.drills.get_job_status()).collect(),

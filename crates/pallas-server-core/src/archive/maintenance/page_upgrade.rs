@@ -23,7 +23,7 @@ pub(super) fn plan_page_upgrades(context: &Context, manifest: &Manifest, is_loca
     }
     let is_outdated = |page: &Page| {
         page.records.len().max(page.attachments.len()) > context.config.max_page_stripes
-            || page.lacks_digests() && page.attachments.iter().all(|stripe| is_local(stripe.hash()))
+            || page.lacks_digests() && page.iter_deferrable_stripes().all(|stripe| is_local(stripe.hash()))
     };
     let segments = manifest.segments.iter().filter(|segment| {
         segment.iter_pages().filter_map(|hash| manifest.get_page(hash)).any(is_outdated)

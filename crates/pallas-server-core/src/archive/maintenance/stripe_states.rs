@@ -3,6 +3,7 @@
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
+use pallas_codec::entry::WritePosition;
 use pallas_codec::hash::Hash;
 use pallas_wire::attachment::ATTACHMENT_CHUNK_BYTES;
 use pallas_wire::simulation::RareState;
@@ -39,6 +40,12 @@ pub(in crate::archive) enum StripeState {
     Damaged,
 }
 
+impl StripeState {
+    fn get_remote_bytes(self) -> u64 {
+        if let Self::Remote { size, .. } = self { size.into() } else { 0 }
+    }
+}
+
 pub(in crate::archive) struct StripeStates {
     pub job: JobId,
     /// The stripes that are not [`StripeState::Local`].
@@ -48,6 +55,12 @@ pub(in crate::archive) struct StripeStates {
     /// The remote stripes that are being fetched or ingested.
     active: BTreeSet<Hash>,
     remote_bytes: u64,
+    /// The remote stripes that have records.
+    remote_blocks: BTreeSet<Hash>,
+    /// The first position of each segment that had one of them at the start.
+    remote_positions: BTreeSet<WritePosition>,
+    /// When the margins of the active ones of them are measured next.
+    next_measurement_at: Instant,
     /// When the first transfer of the copy began, and the bytes that were remote then.
     copy_start: Option<(Instant, u64)>,
     /// Whether the driver has written a stripe that is no longer listed.
@@ -65,7 +78,7 @@ impl StripeStates {
     ) -> Self {
         let (mut states, mut queued, mut remote_bytes) = (BTreeMap::new(), CopyQueue::default(), 0);
         for (index, stripe) in remote_stripes.into_iter().filter_map(|hash| manifest.get_stripe(hash)).enumerate() {
-            let StripeContent { hash, size } = stripe.content;
+            let StripeContent { hash, size, .. } = stripe.content;
             if let Entry::Vacant(entry) = states.entry(hash) {
                 entry.insert(StripeState::Remote { index, size });
                 let rank = if unverified_files.contains(&hash) { Rank::OnDisk } else { Rank::Unmeasured };
@@ -73,7 +86,14 @@ impl StripeStates {
                 remote_bytes += u64::from(size);
             }
         }
+        let outlined = manifest.iter_stripes().filter(|stripe| stripe.has_outline()).map(|stripe| stripe.hash());
+        let remote_blocks = BTreeSet::from_iter(outlined.filter(|hash| states.contains_key(hash)));
+        let segments = manifest.segments.iter();
+        let segments = segments.filter(|segment| segment.stripes.iter().any(|hash| remote_blocks.contains(hash)));
         Self {
+            remote_positions: segments.map(|segment| *segment.positions.start()).collect(),
+            remote_blocks,
+            next_measurement_at: context.now,
             job: start_fetch(context),
             states,
             queued,
@@ -99,16 +119,25 @@ impl StripeStates {
         self.queued.count_stripes() + self.active.len()
     }
 
+    pub fn has_remote_blocks(&self) -> bool {
+        !self.remote_blocks.is_empty()
+    }
+
+    /// Returns a position of each segment that nothing may rewrite, while any block is remote.
+    pub fn get_remote_positions(&self) -> Option<&BTreeSet<WritePosition>> {
+        self.has_remote_blocks().then_some(&self.remote_positions)
+    }
+
     /// Fetches the stripe `hash`, which some work could not read from the disk.
     pub fn on_stripe_needed(&mut self, context: &mut Context, manifest: &Manifest, hash: Hash) {
         match self.get_state(hash) {
             StripeState::Remote { index, .. } => {
-                context.state.fetcher.set_priority(self.job, hash, Priority::ranked(FetchReason::Read, 0));
+                context.state.fetcher.raise_priority(self.job, hash, Priority::ranked(FetchReason::Read, 0));
                 // Stripes that precede the next reader's would delay it, so only those of the same attachment follow.
                 let is_partial_chunk = |&hash: &Hash| {
-                    manifest
-                        .get_stripe(hash)
-                        .is_none_or(|stripe| (stripe.content.size as usize) < ATTACHMENT_CHUNK_BYTES)
+                    manifest.get_stripe(hash).is_none_or(|stripe| {
+                        stripe.has_outline() || (stripe.content.size as usize) < ATTACHMENT_CHUNK_BYTES
+                    })
                 };
                 let mut previous = hash;
                 for next_index in index..index + READ_AHEAD_STRIPES {
@@ -177,6 +206,7 @@ impl StripeStates {
     /// Starts the next remote stripes.
     pub fn run_due_work(&mut self, context: &mut Context, manifest: &Manifest) {
         self.queued.measure_slice_if_due(context, manifest).into_iter().for_each(|hash| self.finish_stripe(hash));
+        self.raise_endangered_blocks(context, manifest);
         // Stripes that wait for absent devices must not hold up the others.
         let blocked_count = context.state.fetcher.get_fetch(self.job).blocked_count();
         let mean_bytes = self.remote_bytes.div_ceil(self.count_remote_stripes().max(1) as u64).max(1);
@@ -188,7 +218,7 @@ impl StripeStates {
             if self.active.len() >= max_active_count
                 || rank == Rank::Unreachable && !takes_unreachable
                 || !context.is_due(self.retry_at)
-                || rank != Rank::OnDisk && !context.is_due(context.state.drained_at)
+                || rank != Rank::OnDisk && !rank.is_endangered_block() && !context.is_due(context.state.drained_at)
             {
                 return;
             }
@@ -199,9 +229,23 @@ impl StripeStates {
             }
             self.copy_start = self.copy_start.or((rank != Rank::OnDisk).then_some((context.now, self.remote_bytes)));
             self.queued.take_stripe(index);
-            self.start_stripe(context, manifest, hash, rank, Priority::unranked(FetchReason::Copy));
+            let reason = if rank.is_endangered_block() { FetchReason::Rescue } else { FetchReason::Copy };
+            self.start_stripe(context, manifest, hash, rank, Priority::unranked(reason));
         }
         context.schedule_timer(context.now + SLICE_INTERVAL);
+    }
+
+    /// Gives the link to the active blocks whose margin has fallen since their start.
+    fn raise_endangered_blocks(&mut self, context: &mut Context, manifest: &Manifest) {
+        if !self.has_remote_blocks() || !context.is_due(self.next_measurement_at) {
+            return;
+        }
+        self.next_measurement_at = context.now + context.config.scan_interval / 4;
+        for stripe in self.active.intersection(&self.remote_blocks).filter_map(|&hash| manifest.get_stripe(hash)) {
+            if Rank::measure(context, stripe).is_endangered_block() {
+                context.state.fetcher.raise_priority(self.job, stripe.hash(), Priority::unranked(FetchReason::Rescue));
+            }
+        }
     }
 
     /// Lists the remote stripes that the online devices cannot complete, once no other is left.
@@ -231,6 +275,11 @@ impl StripeStates {
         Some(DeferredStatus {
             remaining_stripe_count,
             remaining_bytes: self.remote_bytes,
+            remaining_record_bytes: self
+                .remote_blocks
+                .iter()
+                .map(|&hash| self.get_state(hash).get_remote_bytes())
+                .sum(),
             remaining_seconds: self.copy_start.filter(|_| shortfalls.is_empty()).and_then(estimate_seconds),
             needed_devices: name_needed_devices(presence, &shortfalls),
         })
@@ -255,9 +304,8 @@ impl StripeStates {
 
     fn finish_stripe(&mut self, hash: Hash) {
         self.active.remove(&hash);
-        if let Some(StripeState::Remote { size, .. }) = self.states.remove(&hash) {
-            self.remote_bytes -= u64::from(size);
-        }
+        self.remote_blocks.remove(&hash);
+        self.remote_bytes -= self.states.remove(&hash).map_or(0, StripeState::get_remote_bytes);
     }
 }
 

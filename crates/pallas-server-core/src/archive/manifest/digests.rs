@@ -1,4 +1,4 @@
-//! Digests of the fragments that each holder has of a page's attachments.
+//! Digests of the fragments that each holder has of a page's deferrable stripes.
 
 use std::collections::BTreeMap;
 

@@ -118,6 +118,8 @@ struct RootRecord {
 struct LoadedPage {
     page: Arc<Page>,
     record_bytes: u64,
+    /// The part of `record_bytes` in stripes with outlines.
+    outlined_bytes: u64,
     attachment_bytes: u64,
 }
 
@@ -189,7 +191,8 @@ impl Manifest {
 
     fn insert_page(&mut self, hash: Hash, page: Page) {
         let (record_bytes, attachment_bytes) = (sum_sizes(&page.records), sum_sizes(&page.attachments));
-        self.pages.insert(hash, LoadedPage { page: Arc::new(page), record_bytes, attachment_bytes });
+        let outlined_bytes = sum_sizes(page.records.iter().filter(|stripe| stripe.has_outline()));
+        self.pages.insert(hash, LoadedPage { page: Arc::new(page), record_bytes, outlined_bytes, attachment_bytes });
     }
 
     /// Returns the page or subpage `hash` as it is stored, if it is loaded.
@@ -220,10 +223,11 @@ impl Manifest {
         1 + neighbors.into_iter().flatten().map(|(other, _)| count_shared_bytes(other)).max().unwrap_or(0)
     }
 
-    /// Returns the size of the attachments whose pages have no digests.
+    /// Returns the size of the deferrable stripes whose pages have no digests.
     pub(super) fn sum_undigested_bytes(&self) -> u64 {
         let pages = self.segments.iter().flat_map(Segment::iter_pages).filter_map(|hash| self.pages.get(&hash));
-        pages.filter(|loaded| loaded.page.lacks_digests()).map(|loaded| loaded.attachment_bytes).sum()
+        let undigested = pages.filter(|loaded| loaded.page.digests.is_none());
+        undigested.map(|loaded| loaded.outlined_bytes + loaded.attachment_bytes).sum()
     }
 
     pub fn get_stripe(&self, hash: Hash) -> Option<&Arc<Stripe>> {

@@ -10,17 +10,20 @@ use serde::{Deserialize, Serialize};
 
 use super::digests::HolderDigests;
 
+/// A [`PageRecord`] and the size of the outline of each of its records. It is written only if some record has one.
+const OUTLINE_FORMAT: Format = Format::new("manifest page", 4);
 const FORMAT: Format = Format::new("manifest page", 3);
 /// Written below level 5. It has no subpages and no digests.
 const FLAT_FORMAT: Format = Format::new("manifest page", 2);
 
-/// The page of a segment, or one of the subpages that it names. A subpage lists only records or only attachments.
+/// The page of a segment, or one of the subpages that it names. A subpage lists only records or only attachments, and
+/// only a subpage lists records with outlines.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Page {
     /// The dictionary parts, blocks and external values of records. They precede those of the subpages.
     pub records: Vec<Arc<Stripe>>,
     pub attachments: Vec<Arc<Stripe>>,
-    /// Of the fragments of `attachments`. `None` until they have been computed.
+    /// Of the fragments of [`Self::iter_deferrable_stripes`]. `None` until they have been computed.
     pub digests: Option<HolderDigests>,
     pub record_subpages: Vec<Arc<Stripe>>,
     pub attachment_subpages: Vec<Arc<Stripe>>,
@@ -38,13 +41,21 @@ impl Page {
         self.record_subpages.iter().chain(&self.attachment_subpages)
     }
 
+    /// Iterates over the stripes that a restore may leave on the devices.
+    pub fn iter_deferrable_stripes(&self) -> impl Iterator<Item = &Arc<Stripe>> {
+        self.records.iter().filter(|stripe| stripe.has_outline()).chain(&self.attachments)
+    }
+
     pub fn lacks_digests(&self) -> bool {
-        !self.attachments.is_empty() && self.digests.is_none()
+        self.digests.is_none() && self.iter_deferrable_stripes().next().is_some()
     }
 
     /// Below level 5, the page must have no subpages.
     pub(super) fn encode(&self, level: FormatLevel) -> Vec<u8> {
-        if level >= FormatLevel::V0_5 {
+        if level >= FormatLevel::V0_5 && self.records.iter().any(|stripe| stripe.has_outline()) {
+            let outline_sizes = Vec::from_iter(self.records.iter().map(|stripe| stripe.content.outline_size));
+            return OUTLINE_FORMAT.encode(&(PageRecord::from(self), outline_sizes));
+        } else if level >= FormatLevel::V0_5 {
             return FORMAT.encode(&PageRecord::from(self));
         }
         let stripes = self.iter_stripes().cloned().collect();
@@ -52,8 +63,17 @@ impl Page {
     }
 
     pub(super) fn decode(payload: &[u8]) -> Result<Self, DecodeError> {
-        if FORMAT.split_version(payload)?.0 == FORMAT.version {
-            let record: PageRecord = FORMAT.decode(payload)?;
+        let version = OUTLINE_FORMAT.split_version(payload)?.0;
+        if version >= FORMAT.version {
+            let (mut record, outline_sizes): (PageRecord, Vec<u32>) = if version == FORMAT.version {
+                (FORMAT.decode(payload)?, Vec::new())
+            } else {
+                OUTLINE_FORMAT.decode(payload)?
+            };
+            record.stripes[0]
+                .iter_mut()
+                .zip(outline_sizes)
+                .for_each(|(header, size)| header.content.outline_size = size);
             return record
                 .into_page()
                 .map(Self::mark_attachments)

@@ -18,7 +18,7 @@ use crate::archive::config::ArchiveConfig;
 #[derive(Default)]
 struct Draft {
     page: Page,
-    /// The fragments that `page.digests` has to toggle, in order to cover `page.attachments`.
+    /// The fragments that `page.digests` has to toggle, in order to cover its deferrable stripes.
     undigested: Vec<Stripe>,
     /// The hash of the listed subpage that has the same stripes, and later that of the written one.
     hash: Option<Hash>,
@@ -51,7 +51,7 @@ impl Pagination {
             }
             let listed_pages = Vec::from_iter(committed.iter_overlapping_pages(segment));
             let groups = group_attachments(config, manifest, attachments, &listed_pages);
-            let mut drafts = pack_pages(config, &records, groups);
+            let mut drafts = pack_pages(config, &records, groups, &listed_pages);
             drafts.subpages.iter_mut().for_each(|draft| draft.find_equal_subpage(&listed_pages));
             drafts
         };
@@ -138,19 +138,38 @@ impl Pagination {
 }
 
 impl Draft {
-    /// Returns a draft of `attachments`. If `previous` has digests, only its differences from them remain to be digested.
-    fn from_attachments(attachments: Vec<Arc<Stripe>>, previous: Option<&Page>) -> Self {
-        let previous = previous.and_then(|page| Some((page.digests.clone()?, &page.attachments[..])));
-        let (digests, digested) = previous.unwrap_or_default();
+    /// If `previous` has digests, only its differences from `page` remain to be digested.
+    fn from_page(page: Page, previous: Option<&Page>) -> Self {
+        let list_deferrable = |page: &Page| Vec::from_iter(page.iter_deferrable_stripes().cloned());
+        let previous = previous.and_then(|page| Some((page.digests.clone()?, list_deferrable(page))));
+        let ((digests, digested), deferrable) = (previous.unwrap_or_default(), list_deferrable(&page));
         let subtract = |stripes: &[Arc<Stripe>], others: &[Arc<Stripe>]| {
             Vec::from_iter(stripes.iter().filter_map(|stripe| subtract_fragments(stripe, others)))
         };
-        let undigested = if attachments == digested {
+        let undigested = if deferrable == digested {
             Vec::new()
         } else {
-            [subtract(digested, &attachments), subtract(&attachments, digested)].concat()
+            [subtract(&digested, &deferrable), subtract(&deferrable, &digested)].concat()
         };
-        Self { page: Page { attachments, digests: Some(digests), ..Page::default() }, undigested, hash: None }
+        Self { page: Page { digests: (!deferrable.is_empty()).then_some(digests), ..page }, undigested, hash: None }
+    }
+
+    fn from_attachments(attachments: Vec<Arc<Stripe>>, previous: Option<&Page>) -> Self {
+        Self::from_page(Page { attachments, ..Page::default() }, previous)
+    }
+
+    /// Starts from the digests of the one of `listed_pages` that has the most of the outlined `records`.
+    fn from_records(records: &[Arc<Stripe>], listed_pages: &[ListedPage]) -> Self {
+        let outlined =
+            FxHashSet::from_iter(records.iter().filter(|stripe| stripe.has_outline()).map(|stripe| stripe.hash()));
+        // Each shared stripe saves one, and each other has to be removed from the digests.
+        let count_saved_stripes = |page: &Page| -> isize {
+            let stripes = page.records.iter().filter(|stripe| stripe.has_outline());
+            stripes.map(|stripe| if outlined.contains(&stripe.hash()) { 1 } else { -1 }).sum()
+        };
+        let pages = listed_pages.iter().map(|listed| listed.page).filter(|page| page.digests.is_some());
+        let previous = pages.max_by_key(|page| count_saved_stripes(page)).filter(|page| count_saved_stripes(page) > 0);
+        Self::from_page(Page { records: records.to_vec(), ..Page::default() }, previous)
     }
 
     fn append_attachments(&mut self, other: Self) {
@@ -227,12 +246,18 @@ fn group_attachments(
     groups
 }
 
-/// The page of the segment takes the first `records`, and the attachments that do not fill half of a subpage.
-fn pack_pages(config: &ArchiveConfig, records: &[Arc<Stripe>], attachment_groups: Vec<Draft>) -> SegmentDrafts {
-    let mut runs = records.chunks(config.max_page_stripes).map(<[_]>::to_vec);
-    let first_records = runs.next().unwrap_or_default();
-    let mut subpages =
-        Vec::from_iter(runs.map(|records| Draft { page: Page { records, ..Page::default() }, ..Draft::default() }));
+/// The page of the segment takes the first `records` up to one with an outline, and the attachments that do not fill half
+/// of a subpage.
+fn pack_pages(
+    config: &ArchiveConfig,
+    records: &[Arc<Stripe>],
+    attachment_groups: Vec<Draft>,
+    listed_pages: &[ListedPage],
+) -> SegmentDrafts {
+    let first_count = records.iter().take(config.max_page_stripes).take_while(|stripe| !stripe.has_outline()).count();
+    let (first_records, other_records) = records.split_at(first_count);
+    let runs = other_records.chunks(config.max_page_stripes);
+    let mut subpages = Vec::from_iter(runs.map(|records| Draft::from_records(records, listed_pages)));
     let is_half_full = |draft: &Draft| 2 * draft.page.attachments.len() >= config.max_page_stripes;
     let mut remainder = Draft::default();
     for group in attachment_groups {
@@ -245,6 +270,6 @@ fn pack_pages(config: &ArchiveConfig, records: &[Arc<Stripe>], attachment_groups
             subpages.push(std::mem::take(&mut remainder));
         }
     }
-    remainder.page.records = first_records;
+    remainder.page.records = first_records.to_vec();
     SegmentDrafts { page: remainder, subpages }
 }

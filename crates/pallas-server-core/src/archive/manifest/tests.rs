@@ -5,7 +5,7 @@ use super::*;
 
 fn create_stripe(seed: u8, locations: &[(u8, u8)]) -> Arc<Stripe> {
     let create_location = |&(holder, index): &(u8, u8)| FragmentLocation { holder: HolderId([holder; 8]), index };
-    let content = StripeContent { hash: Hash([seed; 32]), size: 1_000 };
+    let content = StripeContent { outline_size: 0, hash: Hash([seed; 32]), size: 1_000 };
     Arc::new(Stripe::new(content, 2, locations.iter().map(create_location).collect()))
 }
 
@@ -43,6 +43,11 @@ fn a_page_of_level_5_has_its_golden_bytes() {
 
     assert_eq!(create_full_page().encode(FormatLevel::V0_5), expected);
     assert_eq!(Page::decode(&expected), Ok(create_full_page()));
+
+    let (mut outlined, expected) = (create_full_page(), [&[4], &expected[1..], &[1, 0x81, 0x01]].concat());
+    Arc::make_mut(&mut outlined.records[0]).content.outline_size = 129;
+    assert_eq!(outlined.encode(FormatLevel::V0_5), expected);
+    assert_eq!(Page::decode(&expected), Ok(outlined));
 }
 
 #[test]

@@ -10,6 +10,7 @@
 
 mod fetch;
 mod priority;
+mod ranges;
 mod requests;
 mod search;
 mod transfer;
@@ -20,6 +21,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use pallas_codec::erasure::{FRAGMENT_TAG_SIZE, get_fragment_prefix_size};
 use pallas_codec::hash::Hash;
 use pallas_wire::simulation::RareState;
 use pallas_wire::stripe::{FragmentId, HolderId, Stamp, Stripe};
@@ -27,6 +29,7 @@ use pallas_wire::time::Instant;
 
 pub(super) use self::fetch::Fetch;
 pub(super) use self::priority::{FetchReason, Priority};
+pub(super) use self::ranges::RangeFetcher;
 use self::requests::{Request, RequestTable};
 use self::transfer::Transfer;
 use self::turns::CellTurns;
@@ -119,19 +122,34 @@ impl StripeFetcher {
 
     /// Adds a stripe that the fetch of `job` does not already have. The driver has its fragments at `kept_indexes`.
     pub fn add_stripe(&mut self, job: JobId, stripe: Arc<Stripe>, kept_indexes: Vec<u8>, priority: Priority) {
-        self.added_bytes += u64::from(stripe.content.size);
-        self.get_fetch_mut(job).stripe_count += 1;
-        let index = self.queued.partition_point(|queued| queued.priority.get_tier() <= priority.get_tier());
-        self.queued.insert(index, Transfer::new(job, priority, stripe, kept_indexes));
+        self.add_transfer(Transfer::new(job, priority, stripe, kept_indexes));
+    }
+
+    /// As [`Self::add_stripe`], but the driver gets only the outline, in a [`Work::IngestOutline`].
+    pub fn add_outline(&mut self, job: JobId, stripe: Arc<Stripe>, priority: Priority) {
+        let max_size = stripe.fragment_size() as u32 - FRAGMENT_TAG_SIZE as u32;
+        let prefix_size = get_fragment_prefix_size(stripe.content.outline_size, stripe.data_count).min(max_size);
+        let mut transfer = Transfer::new(job, priority, stripe, Vec::new());
+        transfer.prefix_size = Some(prefix_size);
+        self.add_transfer(transfer);
+    }
+
+    fn add_transfer(&mut self, transfer: Transfer) {
+        self.added_bytes += transfer.get_size();
+        self.get_fetch_mut(transfer.job).stripe_count += 1;
+        let index = self.queued.partition_point(|queued| queued.priority.get_tier() <= transfer.priority.get_tier());
+        self.queued.insert(index, transfer);
         (self.needs_sort, self.has_new_stripes) = (true, true);
     }
 
-    /// Does nothing unless the fetch of `job` still pulls the stripe `hash`.
-    pub fn set_priority(&mut self, job: JobId, hash: Hash, priority: Priority) {
+    /// Does nothing unless the fetch of `job` still pulls the stripe `hash`, with a lower priority.
+    pub fn raise_priority(&mut self, job: JobId, hash: Hash, priority: Priority) {
         let blocked = self.fetches.get_mut(&job).into_iter().flat_map(|fetch| &mut fetch.blocked);
         let open = self.open.iter_mut().map(|open| &mut open.transfer);
         let mut transfers = open.chain(self.submitted.values_mut()).chain(&mut self.queued).chain(blocked);
-        if let Some(transfer) = transfers.find(|transfer| transfer.get_key() == (job, hash)) {
+        if let Some(transfer) =
+            transfers.find(|transfer| transfer.get_key() == (job, hash) && priority < transfer.priority)
+        {
             transfer.priority = priority;
             self.open.sort_by_key(|open| open.transfer.priority.get_tier());
             self.queued.make_contiguous().sort_by_key(|transfer| transfer.priority);
@@ -331,11 +349,18 @@ impl StripeFetcher {
         };
         for OpenTransfer { mut transfer, .. } in self.open.extract_if(.., is_finished).collect::<Vec<_>>() {
             let (fragments, fetch) = (transfer.take_fragments(), self.get_fetch_mut(transfer.job));
-            if fragments.is_empty() && transfer.required_count() > 0 {
+            let min_count = transfer.required_count().min(if transfer.prefix_size.is_some() { usize::MAX } else { 1 });
+            if fragments.len() < min_count {
                 fetch.block_stripe(context.now, transfer);
                 continue;
             }
             let (hash, data_count) = (transfer.stripe.hash(), transfer.stripe.data_count);
+            if transfer.prefix_size.is_some() {
+                fetch.stripe_count -= 1;
+                let work = Work::IngestOutline { content: transfer.stripe.content, data_count, prefixes: fragments };
+                context.start_work(transfer.job, fetch.workspace, work);
+                continue;
+            }
             let work =
                 Work::CollectFragments { hash, data_count, kept_indexes: transfer.kept_indexes.clone(), fragments };
             context.start_work(transfer.job, fetch.workspace, work);
@@ -349,8 +374,7 @@ impl StripeFetcher {
             let is_counted = |transfer: &&Transfer| transfer.priority.get_tier() <= next.priority.get_tier();
             let open = self.open.iter().map(|open| &open.transfer).filter(is_counted);
             let buffered = open.clone().chain(self.submitted.values().filter(is_counted));
-            buffered.map(|transfer| u64::from(transfer.stripe.content.size)).sum::<u64>() < MAX_BUFFERED_BYTES
-                && open.count() < MAX_OPEN_STRIPES
+            buffered.map(Transfer::get_size).sum::<u64>() < MAX_BUFFERED_BYTES && open.count() < MAX_OPEN_STRIPES
         };
         let Some(transfer) = self.queued.pop_front_if(has_buffer) else { return false };
         if transfer.is_exhausted(context.presence) {

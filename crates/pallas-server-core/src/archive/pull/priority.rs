@@ -9,6 +9,8 @@ pub(in crate::archive) enum FetchReason {
     Rebuild,
     /// A read waits for it, or soon will.
     Read,
+    /// The server serves without this block, and its margin has fallen.
+    Rescue,
     /// Its local file is damaged.
     Repair,
     Salvage,
@@ -21,7 +23,7 @@ pub(in crate::archive) enum FetchReason {
 impl FetchReason {
     pub(super) fn get_link_class(self) -> Class {
         match self {
-            Self::Rebuild | Self::Read => Class::Interactive,
+            Self::Rebuild | Self::Read | Self::Rescue => Class::Interactive,
             Self::Copy => Class::Copy,
             Self::Repair | Self::Salvage | Self::Drill | Self::Prefetch => Class::Maintenance,
         }

@@ -73,13 +73,25 @@ pub(super) struct Transfer {
     pub tried_indexes: Vec<u8>,
     /// The `tried_indexes` before the last retry. The stripe counts as blocked while they are asked for again.
     pub retried_indexes: Vec<u8>,
+    /// Set if only this many leading bytes of each fragment are pulled, for the stripe's outline. None of those is kept.
+    pub prefix_size: Option<u32>,
     buffers: Vec<FragmentBuffer>,
 }
 
 impl Transfer {
     pub fn new(job: JobId, priority: Priority, stripe: Arc<Stripe>, kept_indexes: Vec<u8>) -> Self {
         let (tried_indexes, retried_indexes, buffers) = Default::default();
-        Self { job, priority, stripe, kept_indexes, tried_indexes, retried_indexes, buffers }
+        Self { job, priority, stripe, kept_indexes, tried_indexes, retried_indexes, prefix_size: None, buffers }
+    }
+
+    /// Returns the number of bytes that are pulled of each fragment.
+    fn get_fragment_size(&self) -> u64 {
+        self.prefix_size.map_or_else(|| self.stripe.fragment_size(), u64::from)
+    }
+
+    /// Returns the number of bytes that are pulled of the stripe.
+    pub fn get_size(&self) -> u64 {
+        self.prefix_size.map_or(self.stripe.content.size, |size| size * u32::from(self.stripe.data_count)).into()
     }
 
     /// Two jobs may fetch the same stripe, each into its own workspace.
@@ -97,7 +109,7 @@ impl Transfer {
         let mut sizes = Vec::from_iter(self.buffers.iter().map(|buffer| buffer.missing_bytes as u64));
         sizes.sort_unstable();
         sizes.truncate(self.required_count());
-        (self.required_count() - sizes.len()) as u64 * self.stripe.fragment_size() + sizes.iter().sum::<u64>()
+        (self.required_count() - sizes.len()) as u64 * self.get_fragment_size() + sizes.iter().sum::<u64>()
     }
 
     /// Iterates over the fragments that could still be useful, whether or not their holders are online.
@@ -136,7 +148,7 @@ impl Transfer {
 
     fn count_unrequested_bytes(&self, index: u8) -> u64 {
         let buffer = self.find_buffer(index).map(|position| &self.buffers[position]);
-        buffer.map_or(self.stripe.fragment_size(), FragmentBuffer::sum_unrequested_bytes)
+        buffer.map_or(self.get_fragment_size(), FragmentBuffer::sum_unrequested_bytes)
     }
 
     /// Lists the fragments of which a range may be requested next, because they are among the cheapest.
@@ -166,7 +178,7 @@ impl Transfer {
             let airtime = match link.scheduler.count_recent_failures(now, holder) {
                 _ if byte_count == 0 => Duration::ZERO,
                 0 => cost.get_airtime(byte_count) + penalty,
-                count => cost.get_airtime(self.stripe.fragment_size()) * FAILURE_PENALTY_FACTOR.pow(count) + penalty,
+                count => cost.get_airtime(self.get_fragment_size()) * FAILURE_PENALTY_FACTOR.pow(count) + penalty,
             };
             Some(Source { location, airtime, is_started: buffer.is_some() })
         };
@@ -175,7 +187,7 @@ impl Transfer {
 
     fn open_buffer(&mut self, location: FragmentLocation) -> &mut FragmentBuffer {
         let position = self.find_buffer(location.index).unwrap_or_else(|| {
-            self.buffers.push(FragmentBuffer::new(location, self.stripe.fragment_size() as usize));
+            self.buffers.push(FragmentBuffer::new(location, self.get_fragment_size() as usize));
             self.buffers.len() - 1
         });
         &mut self.buffers[position]
@@ -220,7 +232,7 @@ impl Transfer {
     pub fn take_fragments(&mut self) -> Vec<(u8, Bytes)> {
         let complete = std::mem::take(&mut self.buffers).into_iter().filter(FragmentBuffer::is_complete);
         let fragments: Vec<_> = complete.map(|buffer| (buffer.location.index, buffer.data.into())).collect();
-        self.tried_indexes.extend(fragments.iter().map(|(index, _)| index));
+        self.tried_indexes.extend(fragments.iter().map(|(index, _)| index).filter(|_| self.prefix_size.is_none()));
         fragments
     }
 

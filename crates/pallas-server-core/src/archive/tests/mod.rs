@@ -3,6 +3,7 @@
 mod absences;
 mod airtime;
 mod deletion;
+mod on_demand;
 mod pages;
 mod readiness;
 mod repair;

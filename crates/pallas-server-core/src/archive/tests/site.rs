@@ -479,6 +479,11 @@ impl Site {
                     *data = data.iter().map(|byte| byte ^ 1).collect();
                 }
             }
+            if let HolderResponse::Rows { extracts, .. } = &mut response
+                && behavior == Behavior::Corrupting
+            {
+                extracts.iter_mut().flatten().for_each(|(_, rows)| *rows = rows.iter().map(|byte| byte ^ 1).collect());
+            }
             self.transmit(index, Delivery::Response(response));
         }
     }

@@ -18,7 +18,7 @@ fn start_site() -> Site {
     site
 }
 
-fn set_policy(site: &mut Site, policy: RestorePolicy) {
+pub fn set_policy(site: &mut Site, policy: RestorePolicy) {
     assert_eq!(site.send_admin_request(AdminRequest::SetRestorePolicy(policy)), Ok(AdminReply::Queued));
     site.run_until(|site| site.get_status().restore_policy == Some(policy));
 }
@@ -32,7 +32,7 @@ fn list_local_attachments(site: &Site) -> Vec<Hash> {
 }
 
 /// Damages the fragments of the stripe `hash` on the devices at `indexes`.
-fn corrupt_stripe(site: &mut Site, hash: Hash, indexes: std::ops::Range<usize>) {
+pub fn corrupt_stripe(site: &mut Site, hash: Hash, indexes: std::ops::Range<usize>) {
     site.corrupt_fragments(indexes.clone());
     for device in &mut site.devices[indexes] {
         device.storage.corrupt_keys.retain(|(_, key)| key.starts_with(&hash.0));
@@ -47,7 +47,7 @@ fn an_unconfigured_spare_follows_the_policy_and_completes_its_copy_later() {
 
     assert!(list_attachments(&site).len() > 30 && list_local_attachments(&site).is_empty());
     assert!(!site.archive.has_all_stripes());
-    assert_eq!(site.send_admin_request(AdminRequest::RunDrill), Err(AdminError::RestoringAttachments));
+    assert_eq!(site.send_admin_request(AdminRequest::RunDrill), Err(AdminError::CopyIncomplete));
     site.run_until(|site| site.archive.has_all_stripes());
     assert_eq!(list_local_attachments(&site), list_attachments(&site));
 

@@ -19,7 +19,7 @@ pub(in crate::archive) struct VerificationEstimate {
 }
 
 impl VerificationEstimate {
-    /// The fragments of the `confirmed` devices count for the margins of [`Self::add_attachment`].
+    /// The fragments of the `confirmed` devices count for the margins of [`Self::add_stripe`].
     pub fn new(presence: &Presence, confirmed: &FxHashSet<HolderId>) -> Self {
         let is_capable =
             |&holder: &HolderId| presence.get_device(holder).is_some_and(|device| can_verify(presence, device));
@@ -29,7 +29,7 @@ impl VerificationEstimate {
     }
 
     /// Adds a stripe whose pull takes `airtime`.
-    pub fn add_attachment(&mut self, stripe: &Stripe, margin: i32, airtime: Duration) {
+    pub fn add_stripe(&mut self, stripe: &Stripe, margin: i32, airtime: Duration) {
         let margin = if self.has_other_holders {
             stripe.compute_margin(|holder| self.holders.contains(&holder))
         } else {
@@ -37,7 +37,8 @@ impl VerificationEstimate {
         };
         if margin >= REQUIRED_MARGIN as i32 {
             let fragment_count = usize::from(stripe.data_count) + REQUIRED_MARGIN + SPARE_FRAGMENT_COUNT;
-            let request_share = (fragment_count * MIN_PREFIX_LENGTH) as f64 / f64::from(stripe.content.size.max(1));
+            let transferred_bytes = fragment_count * MIN_PREFIX_LENGTH + stripe.content.outline_size as usize;
+            let request_share = transferred_bytes as f64 / f64::from(stripe.content.size.max(1));
             self.saved_airtime += airtime.mul_f64(1.0 - request_share.min(1.0));
             self.fragment_bytes += fragment_count as u64 * stripe.fragment_size();
         }

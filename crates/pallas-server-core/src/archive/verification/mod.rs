@@ -1,4 +1,4 @@
-//! Verification in place (rule S11): holders read and hash their fragments of a page's attachments, and the server
+//! Verification in place (rule S11): holders read and hash their fragments of a page's deferrable stripes, and the server
 //! compares their digests with the page's.
 //!
 //! Each idle holder gets the next pages that need it, so fast devices read more than slow ones. See
@@ -243,6 +243,6 @@ impl InPlaceVerifier {
 }
 
 /// A revoked device is no redundancy (rule I4), and one of release 0.4 computes no digests.
-fn can_verify(presence: &Presence, device: &DeviceRecord) -> bool {
+pub(super) fn can_verify(presence: &Presence, device: &DeviceRecord) -> bool {
     device.is_eligible() && presence.find_release(device.member) >= Some(Release::V0_5)
 }

@@ -1,4 +1,4 @@
-//! The verification of the attachments of one page of the manifest.
+//! The verification of the deferrable stripes of one page of the manifest.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -224,7 +224,7 @@ mod tests {
             let locations = (0..rng.random_range(0..40))
                 .map(|index| FragmentLocation { holder: HolderId([rng.random_range(0..12); 8]), index })
                 .collect();
-            let content = StripeContent { hash: Hash::default(), size: 1 };
+            let content = StripeContent::new(Hash::default(), 1);
             let stripe = Stripe::new(content, rng.random_range(1..16), locations);
             let (mut holders, mut counts) = (stripe.count_fragments_by_holder(|_| true), FragmentCounts::default());
             holders.sort_unstable();

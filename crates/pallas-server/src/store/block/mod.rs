@@ -1,7 +1,8 @@
 //! The local form of one block: its entries in pages, and the tables that find them.
 //!
 //! The pages of a *compact* block are the sections of its stripe, which a read decodes in about a millisecond. Those of a
-//! *decoded* block are serialized entries, which are larger on disk and faster to read.
+//! *decoded* block are serialized entries, which are larger on disk and faster to read. A *remote* block has no file
+//! yet, and is read through its outline.
 
 mod sections;
 mod writer;
@@ -18,15 +19,17 @@ use pallas_wire::write::Receipt;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-pub(super) use self::sections::get_decoded_bytes;
+pub(super) use self::sections::{create_section_decoder, get_decoded_bytes};
 pub(super) use self::writer::BlockWriter;
 use super::PositionRange;
 use super::error::Result;
 use super::file_name::{FileKind, FileName};
 use super::files::FileSet;
+use super::layer::Order;
 use super::page::PageLocation;
 use super::page_file::{Caching, PageFile};
-use super::rows::{Rows, take_rows_while};
+use super::remote::RemoteReader;
+use super::rows::{Rows, flatten_rows, take_rows_while};
 use super::stripe::{BlockMetadata, Snapshot, ValueReference};
 use super::table::{Row, Table};
 
@@ -102,7 +105,7 @@ impl Feed {
     }
 }
 
-/// The root page of a block file. It is all that stays in memory.
+/// With [`LocalTables`], the root page of a block file. That is all that stays in memory.
 #[derive(Serialize, Deserialize)]
 pub(super) struct BlockSummary {
     pub first_key: EntryKey,
@@ -117,6 +120,12 @@ pub(super) struct BlockSummary {
     pub is_standalone: bool,
     /// The dictionary without which the stripe may not be decodable.
     pub dictionary_hash: Option<Hash>,
+    /// The indexes that the stripe's outline has, or `None` without one.
+    pub outline_index_ids: Option<Vec<Hash>>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct LocalTables {
     entries: Table<LogEntry>,
     all_pointers: Table<EntryPointer>,
     conflict_pointers: Table<EntryPointer>,
@@ -131,6 +140,12 @@ pub(super) struct BlockSummary {
 pub(super) struct Block {
     pub file: Arc<PageFile>,
     pub summary: BlockSummary,
+    source: EntrySource,
+}
+
+enum EntrySource {
+    Local(LocalTables),
+    Remote(RemoteReader),
 }
 
 impl Block {
@@ -141,12 +156,57 @@ impl Block {
         find_dictionary: impl FnOnce(Hash) -> Result<Option<Arc<Dictionary>>>,
     ) -> Result<Self> {
         let file = files.get_handle(name);
-        let mut summary: BlockSummary = file.read_root()?;
+        let (summary, mut tables): (BlockSummary, LocalTables) = file.read_root()?;
         if let Some(hash) = summary.dictionary_hash.filter(|_| name.kind == FileKind::CompactBlock) {
             let dictionary = find_dictionary(hash)?.ok_or_else(|| file.report_damage())?;
-            summary.entries.page_decoder = Some(sections::create_section_decoder(dictionary));
+            tables.entries.page_decoder = Some(create_section_decoder(dictionary));
         }
-        Ok(Self { summary, file })
+        Ok(Self { summary, file, source: EntrySource::Local(tables) })
+    }
+
+    /// `file` is the compact form that the block may get.
+    pub fn from_outline(file: Arc<PageFile>, stripe_size: u32, reader: RemoteReader) -> Self {
+        let outline = reader.get_outline();
+        let summary = BlockSummary {
+            first_key: outline.first_key.clone(),
+            last_key: outline.last_key.clone(),
+            positions: outline.positions.clone(),
+            entry_count: outline.entry_count,
+            raw_bytes: outline.raw_bytes,
+            stripe_size: stripe_size.into(),
+            is_standalone: false,
+            dictionary_hash: Some(outline.dictionary_hash),
+            outline_index_ids: Some(outline.list_index_ids()),
+        };
+        Self { file, summary, source: EntrySource::Remote(reader) }
+    }
+
+    /// Returns `None` unless the block was remote when it was opened.
+    pub fn get_remote_reader(&self) -> Option<&RemoteReader> {
+        if let EntrySource::Remote(reader) = &self.source { Some(reader) } else { None }
+    }
+
+    /// Fails while the block is remote. Every read of the tables passes this, so none can take such a block for empty.
+    fn get_local_tables(&self) -> Result<(&PageFile, &LocalTables)> {
+        match &self.source {
+            EntrySource::Local(tables) => Ok((&self.file, tables)),
+            EntrySource::Remote(reader) => reader.get_local_form()?.get_local_tables(),
+        }
+    }
+
+    /// Returns the reader of the outline while the block is remote.
+    fn find_outline_reader(&self) -> Option<&RemoteReader> {
+        self.get_remote_reader().filter(|reader| reader.get_local_form().is_err())
+    }
+
+    fn scan_local_tables<'a, T: Send + 'a>(
+        &'a self,
+        scan: impl FnOnce(&'a PageFile, &'a LocalTables) -> Rows<'a, T>,
+    ) -> Rows<'a, T> {
+        match self.get_local_tables() {
+            Ok((file, tables)) => scan(file, tables),
+            Err(error) => Box::new(std::iter::once(Err(error))),
+        }
     }
 
     /// Writes the file of `entries`, which must be sorted by key and position.
@@ -173,10 +233,12 @@ impl Block {
         if files.get_handle(name).has_valid_root() {
             return Ok(());
         }
+        let lost_entry_count = self.get_local_tables()?.1.lost_entry_count;
         let metadata = BlockMetadata {
             value_references: self.read_value_references()?,
-            snapshots: self.read_snapshots(self.summary.lost_entry_count)?,
-            lost_entry_count: self.summary.lost_entry_count,
+            snapshots: self.read_snapshots(lost_entry_count)?,
+            lost_entry_count,
+            outline_index_ids: self.summary.outline_index_ids.clone(),
             ..BlockMetadata::default()
         };
         let mut writer = BlockWriter::new(files, name);
@@ -203,53 +265,96 @@ impl Block {
     }
 
     pub fn may_contain_key(&self, key: &RecordKey) -> Result<bool> {
-        let filter = self.file.load_page::<BloomFilter>(self.summary.key_filter, Caching::Metadata)?;
-        Ok(filter.contains_hash(hash_key(key)))
+        if let Some(reader) = self.find_outline_reader() {
+            return Ok(reader.get_outline().may_contain_key(key));
+        }
+        let (file, tables) = self.get_local_tables()?;
+        Ok(file.load_page::<BloomFilter>(tables.key_filter, Caching::Metadata)?.contains_hash(hash_key(key)))
+    }
+
+    /// Yields the entries of `key` within `positions`.
+    pub fn scan_versions<'a>(
+        &'a self,
+        key: &'a RecordKey,
+        positions: PositionRange,
+        order: Order,
+    ) -> Rows<'a, LogEntry> {
+        flatten_rows(self.may_contain_key(key).map(|may_contain| {
+            let entries = match (self.find_outline_reader(), order) {
+                _ if !may_contain => Box::new(std::iter::empty()),
+                (Some(reader), _) => reader.scan_versions(key, positions.clone(), order),
+                (None, Order::OldestFirst) => self.scan_forward((key.clone(), *positions.start())),
+                (None, Order::NewestFirst) => self.scan_backward((key.clone(), *positions.end())),
+            };
+            take_rows_while(entries, move |entry| entry.key == *key && positions.contains(&entry.position))
+        }))
     }
 
     pub fn scan_forward(&self, start: EntryKey) -> Rows<'_, LogEntry> {
-        self.summary.entries.scan_forward(&*self.file, start)
+        match self.find_outline_reader() {
+            Some(reader) => reader.scan_from(start, Order::OldestFirst),
+            None => self.scan_local_tables(|file, tables| tables.entries.scan_forward(file, start)),
+        }
     }
 
     pub fn scan_backward(&self, end: EntryKey) -> Rows<'_, LogEntry> {
-        self.summary.entries.scan_backward(&*self.file, end)
+        match self.find_outline_reader() {
+            Some(reader) => reader.scan_from(end, Order::NewestFirst),
+            None => self.scan_local_tables(|file, tables| tables.entries.scan_backward(file, end)),
+        }
     }
 
     pub fn scan_all(&self) -> Rows<'_, LogEntry> {
-        self.summary.entries.scan_all(&self.file)
+        self.scan_local_tables(|file, tables| tables.entries.scan_all(file))
     }
 
     /// Yields the pointers of `feed` from position `start` on, in commit order.
     pub fn scan_pointers(&self, feed: Feed, start: WritePosition) -> Rows<'_, EntryPointer> {
-        match feed {
-            Feed::All => self.summary.all_pointers.scan_forward(&*self.file, start),
-            Feed::Conflicts => self.summary.conflict_pointers.scan_forward(&*self.file, start),
+        if feed == Feed::Conflicts && self.get_remote_reader().is_some_and(|reader| !reader.get_outline().has_conflicts)
+        {
+            return Box::new(std::iter::empty());
         }
+        self.scan_local_tables(|file, tables| match feed {
+            Feed::All => tables.all_pointers.scan_forward(file, start),
+            Feed::Conflicts => tables.conflict_pointers.scan_forward(file, start),
+        })
     }
 
     pub fn read_entry(&self, pointer: EntryPointer) -> Result<LogEntry> {
-        let page = self.summary.entries.load_page(&self.file, pointer.page_index as usize)?;
-        page.iter().find(|entry| entry.position == pointer.position).cloned().ok_or_else(|| self.file.report_damage())
+        let (file, tables) = self.get_local_tables()?;
+        let page = tables.entries.load_page(file, pointer.page_index as usize)?;
+        page.iter().find(|entry| entry.position == pointer.position).cloned().ok_or_else(|| file.report_damage())
     }
 
     /// Yields the position and outcome of each entry of the write `write_id`.
     pub fn scan_receipts(&self, write_id: WriteId) -> Rows<'_, Receipt> {
-        let receipts = self.summary.receipts.scan_forward(&*self.file, (write_id, WritePosition(0)));
+        let receipts =
+            self.scan_local_tables(|file, tables| tables.receipts.scan_forward(file, (write_id, WritePosition(0))));
         take_rows_while(receipts, move |receipt| receipt.write_id == write_id)
     }
 
+    /// It may omit a producer that has a later write in another block of the segment.
     pub fn read_last_sequences(&self) -> Result<BTreeMap<ProducerId, u64>> {
-        self.file.read_page(self.summary.last_sequences)
+        match &self.source {
+            EntrySource::Local(tables) => self.file.read_page(tables.last_sequences),
+            EntrySource::Remote(reader) => {
+                Ok(reader.get_outline().last_writes.iter().map(|id| (id.producer, id.sequence)).collect())
+            }
+        }
     }
 
     pub fn read_value_references(&self) -> Result<Vec<ValueReference>> {
-        self.file.read_page(self.summary.value_references)
+        match &self.source {
+            EntrySource::Local(tables) => self.file.read_page(tables.value_references),
+            EntrySource::Remote(reader) => Ok(reader.get_outline().value_references.clone()),
+        }
     }
 
     /// Returns the snapshots that are valid in a log with `lost_entry_count` lost entries.
     pub fn read_snapshots(&self, lost_entry_count: u64) -> Result<Vec<Snapshot>> {
-        let tables = self.summary.snapshots.iter().filter(|_| self.summary.lost_entry_count == lost_entry_count);
-        tables.flat_map(|table| table.scan_all(&self.file)).collect()
+        let (file, tables) = self.get_local_tables()?;
+        let valid_tables = tables.snapshots.iter().filter(|_| tables.lost_entry_count == lost_entry_count);
+        valid_tables.flat_map(|table| table.scan_all(file)).collect()
     }
 
     /// Returns the newest snapshot of `key` up to `as_of` that is valid in a log with `lost_entry_count` lost entries.
@@ -259,9 +364,11 @@ impl Block {
         as_of: WritePosition,
         lost_entry_count: u64,
     ) -> Result<Option<Snapshot>> {
-        match &self.summary.snapshots {
-            Some(table) if self.summary.lost_entry_count == lost_entry_count && self.may_contain_key(key)? => {
-                let newest = table.scan_backward(&*self.file, (key.clone(), as_of)).next().transpose()?;
+        // A snapshot only shortens a replay, and an outline has none.
+        let Ok((file, tables)) = self.get_local_tables() else { return Ok(None) };
+        match &tables.snapshots {
+            Some(table) if tables.lost_entry_count == lost_entry_count && self.may_contain_key(key)? => {
+                let newest = table.scan_backward(file, (key.clone(), as_of)).next().transpose()?;
                 Ok(newest.filter(|snapshot| snapshot.key == *key))
             }
             _ => Ok(None),
@@ -274,6 +381,6 @@ pub(super) fn create_entry_receipt(entry: &LogEntry) -> Receipt {
 }
 
 /// `std::hash::Hash` may change between compiler versions, so a stored filter cannot use it.
-fn hash_key(key: &RecordKey) -> u64 {
+pub(super) fn hash_key(key: &RecordKey) -> u64 {
     xxh3_64_with_seed(key.id.as_bytes(), xxh3_64(key.collection.as_bytes()))
 }

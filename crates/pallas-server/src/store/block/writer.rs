@@ -11,7 +11,9 @@ use pallas_server_core::merge_policy::measure_raw_bytes;
 use pallas_wire::collection::CHUNK_COLLECTION;
 use pallas_wire::write::Receipt;
 
-use super::{Block, BlockSummary, EntryKey, EntryPointer, Feed, create_entry_receipt, hash_key};
+use super::{
+    Block, BlockSummary, EntryKey, EntryPointer, EntrySource, Feed, LocalTables, create_entry_receipt, hash_key,
+};
 use crate::store::error::{Result, StoreError};
 use crate::store::file_name::FileName;
 use crate::store::files::FileSet;
@@ -134,6 +136,9 @@ impl<'a> BlockWriter<'a> {
                 && rows.last_key.0.collection == CHUNK_COLLECTION,
             last_key: rows.last_key,
             dictionary_hash,
+            outline_index_ids: metadata.outline_index_ids.clone(),
+        };
+        let tables = LocalTables {
             entries: Table::write_directory(&mut file, &rows.first_page_keys.into_iter().zip(page_locations).collect()),
             all_pointers: Table::write_rows(&mut file, &rows.all_pointers),
             conflict_pointers: Table::write_rows(&mut file, &rows.conflict_pointers),
@@ -144,7 +149,7 @@ impl<'a> BlockWriter<'a> {
             last_sequences: file.append_page(&find_last_sequences(&rows.receipts)),
             value_references: file.append_page(&metadata.value_references),
         };
-        Ok(Block { file: file.finish(&summary)?, summary })
+        Ok(Block { file: file.finish(&(&summary, &tables))?, summary, source: EntrySource::Local(tables) })
     }
 
     fn close_page(&mut self) {

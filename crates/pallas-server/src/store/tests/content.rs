@@ -29,7 +29,8 @@ fn place_chunks(fixture: &mut Fixture, uploads: &[&str]) -> (Vec<ContentChunk>, 
     };
     let chunks = Vec::from_iter(uploads.iter().map(&mut create_chunk));
     let (hash, encoded) = fixture.store.encode_content([0; 16], chunks.clone()).unwrap();
-    let stripe = Arc::new(Stripe::new(StripeContent { hash, size: encoded.len() as u32 }, 1, Vec::new()));
+    let stripe =
+        Arc::new(Stripe::new(StripeContent { outline_size: 0, hash, size: encoded.len() as u32 }, 1, Vec::new()));
     fixture.stripes.lock().insert(hash, encoded);
     (chunks, ContentReference { stripe, chunk_count: uploads.len() as u32, chunk_bytes: CHUNK_BYTES as u32 })
 }

@@ -101,7 +101,7 @@ fn only_reads_of_a_pending_attachment_wait_for_its_stripe() {
         fixture.run_query(Query::Changes { filter: Default::default(), after: WritePosition(0), limit: 1000 });
     assert!(matches!(changes, Ok(QueryResult::Entries(page)) if page.items == fixture.log[1..]));
     let read = fixture.store.run_query(&Query::Get { key: create_key(CHUNK_COLLECTION, "a") }, &[]);
-    assert!(matches!(read, Err(StoreError::StripePending { hash }) if hash == stripe.hash));
+    assert!(matches!(read, Err(StoreError::Pending(missing)) if missing.hash == stripe.hash));
 
     fixture.store.ingest_stripe(&fixture.stripes.lock()[&stripe.hash]).unwrap();
     fixture.assert_store_matches_model();

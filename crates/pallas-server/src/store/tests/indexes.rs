@@ -14,7 +14,7 @@ use super::fixture::{Fixture, read_all_pages};
 use super::writes::{create_change, create_key, generate_change};
 use crate::store::SegmentLayout;
 
-fn define_index(fixture: &mut Fixture, name: &str, field: &str) {
+pub fn define_index(fixture: &mut Fixture, name: &str, field: &str) {
     let definition = format!(r#"{{"collection":"patients","field":"{field}","text":"words"}}"#);
     fixture.apply_write([create_change(INDEX_COLLECTION, name, Operation::Put, definition)]);
 }
@@ -39,7 +39,7 @@ fn compute_matches(fixture: &Fixture, name: &str, condition: &IndexCondition) ->
     records
 }
 
-fn assert_indexes_match_model(fixture: &Fixture) {
+pub fn assert_indexes_match_model(fixture: &Fixture) {
     assert_conditions_match_model(fixture, list_conditions());
 }
 

@@ -16,6 +16,7 @@ mod queries;
 mod range_merge;
 mod recovery;
 mod reencryption;
+mod remote_blocks;
 mod roles;
 mod segment_sizes;
 mod segments;

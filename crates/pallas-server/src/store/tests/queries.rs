@@ -53,7 +53,7 @@ impl Fixture {
         conflicts.into_iter().map(|conflict| conflict.entry).collect()
     }
 
-    fn assert_records_match(&self) {
+    pub fn assert_records_match(&self) {
         for (key, state) in &self.states {
             let expected = state.to_record().map(|state| Record {
                 id: key.id.clone(),
@@ -68,7 +68,7 @@ impl Fixture {
         }
     }
 
-    fn assert_lists_match(&self) {
+    pub fn assert_lists_match(&self) {
         let earlier_position = WritePosition(self.get_position().0 / 2);
         for (collection, prefix, as_of) in
             itertools::iproduct!(COLLECTIONS, ["", "p-1"], [None, Some(earlier_position)])

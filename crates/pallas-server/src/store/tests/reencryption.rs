@@ -38,7 +38,10 @@ fn run_step(fixture: &mut Fixture, key_id: KeyId) -> bool {
         has_gaps: false,
         raw_bytes: 0,
         attachment_count: 0,
-        stripes: hashes.iter().map(|&hash| StripeContent { hash, size: stripes[&hash].len() as u32 }).collect(),
+        stripes: hashes
+            .iter()
+            .map(|&hash| StripeContent { outline_size: 0, hash, size: stripes[&hash].len() as u32 })
+            .collect(),
         selected: [selected].into(),
         is_last_step: outdated.len() == 1,
     };

@@ -158,9 +158,8 @@ impl View {
         // Segments end between batches, so all entries of a write are in one layer.
         for layer in self.list_layers().filter(may_hold_write) {
             let entry_receipts: Vec<Receipt> = layer.scan_receipts(write_id).try_collect()?;
-            if let Some(&last) = entry_receipts.iter().max_by_key(|receipt| receipt.position) {
-                let has_overwritten = entry_receipts.iter().any(|receipt| receipt.outcome == Outcome::Overwrote);
-                return Ok(Some(if has_overwritten { Receipt { outcome: Outcome::Overwrote, ..last } } else { last }));
+            if let Some(receipt) = combine_receipts(&entry_receipts) {
+                return Ok(Some(receipt));
             }
         }
         Ok(None)
@@ -187,4 +186,11 @@ impl View {
     pub fn select_layers(&self, positions: PositionRange) -> impl DoubleEndedIterator<Item = &dyn Layer> {
         self.list_layers().filter(move |layer| layer.overlaps_positions(&positions))
     }
+}
+
+/// Returns the receipt of the write whose entries have `entry_receipts`.
+pub(super) fn combine_receipts(entry_receipts: &[Receipt]) -> Option<Receipt> {
+    let last = *entry_receipts.iter().max_by_key(|receipt| receipt.position)?;
+    let has_overwritten = entry_receipts.iter().any(|receipt| receipt.outcome == Outcome::Overwrote);
+    Some(if has_overwritten { Receipt { outcome: Outcome::Overwrote, ..last } } else { last })
 }

@@ -19,6 +19,7 @@ use pallas_wire::ids::{BatchPosition, BranchId, Epoch};
 use rand::Rng;
 
 use super::backup::list_content_stripes;
+use super::partial_log::{LogError, PartialLog};
 use crate::action::ServerTask;
 use crate::checks::History;
 use crate::environment::{Environment, Situation};
@@ -114,6 +115,8 @@ pub(super) struct Workers {
     job_branches: BTreeMap<JobId, BranchId>,
     /// The length of the prefix of the log that the history has seen.
     published_length: usize,
+    /// What the last effects have asked the archive for.
+    data_requests: Vec<ArchiveEvent>,
 }
 
 impl Workers {
@@ -136,6 +139,7 @@ impl Workers {
             failed_epoch: None,
             job_branches: BTreeMap::new(),
             published_length: 0,
+            data_requests: Vec::new(),
         }
     }
 
@@ -183,19 +187,22 @@ impl Workers {
         history: &mut History,
         epoch: Epoch,
         effect: StoreEffect,
-    ) -> Option<Event> {
-        let log = &mut self.live.log;
+    ) -> Result<Event, LogError> {
+        let log = &self.live.log;
         if let StoreEffect::RestoreTail { sealed, .. } = effect {
             let description = format_args!("a server resumes with {} of {} sealed writes", log.len(), sealed.0);
             environment.require(Check::NoPartialData, log.len() as u64 >= sealed.0, description);
             self.published_length = 0;
         }
-        let event = run_store_effect(log, effect).ok()?;
+        let mut partial_log = PartialLog::new(&mut self.live);
+        let result = run_store_effect(&mut partial_log, effect);
+        self.data_requests.extend(partial_log.take_requests());
+        let (event, log) = (result?, &self.live.log);
         // A bundle is decoded during the restore, and does not touch the log.
         if !matches!(event, StoreEvent::BundleDecoded { .. }) {
             history.publish_log(environment, epoch, log, std::mem::replace(&mut self.published_length, log.len()));
         }
-        Some(Event::Store { epoch, event })
+        Ok(Event::Store { epoch, event })
     }
 }
 
@@ -236,7 +243,12 @@ impl World {
         self.environment.print_trace(format_args!("s{index} runs {}", Abbreviated(&effect)));
         let is_read =
             matches!(effect, Effect::Store { effect: StoreEffect::Answer { .. } | StoreEffect::FindReceipts(_), .. });
-        match self.run_disk_effect(index, effect) {
+        let event = self.run_disk_effect(index, effect);
+        let process = self.servers[index].process.as_mut();
+        for request in process.map(|process| std::mem::take(&mut process.workers.data_requests)).unwrap_or_default() {
+            self.schedule_server_task(index, Duration::ZERO, ServerTask::Complete(Event::Archive(request)));
+        }
+        match event {
             Some(event) if is_read => {
                 let latency = self.environment.draw_latency(self.environment.settings.max_disk_latency);
                 self.schedule_server_task(index, latency, ServerTask::Complete(event));
@@ -254,6 +266,7 @@ impl World {
 
     fn run_disk_effect(&mut self, index: usize, effect: Effect) -> Option<Event> {
         let (node, environment) = (&mut self.servers[index], &mut self.environment);
+        let current_epoch = node.process.as_ref()?.machine.archive().epoch();
         let (disk, workers) = (&mut node.disk, &mut node.process.as_mut()?.workers);
         let has_failed = environment.now < node.disk_failure_end && environment.rng.random();
         let create_failure = || Event::DiskFailed(FAILURE_MESSAGE.into());
@@ -302,12 +315,20 @@ impl World {
             }
             Effect::Store { epoch, .. } if workers.failed_epoch == Some(epoch) => return None,
             Effect::Store { epoch, effect } => {
-                let event =
+                let copy = workers.live.iter_remote_entries().next().map(|_| effect.clone());
+                let result =
                     (!has_failed).then(|| workers.run_store_effect(environment, &mut self.history, epoch, effect));
-                event.flatten().unwrap_or_else(|| {
-                    workers.failed_epoch = Some(epoch);
-                    create_failure()
-                })
+                match (result, copy) {
+                    (Some(Ok(event)), _) => event,
+                    (Some(Err(LogError::Pending)), Some(_)) if epoch != current_epoch => return None,
+                    (Some(Err(LogError::Pending)), Some(effect)) => {
+                        return self.defer_store_effect(index, epoch, effect);
+                    }
+                    _ => {
+                        workers.failed_epoch = Some(epoch);
+                        create_failure()
+                    }
+                }
             }
             _ if has_failed => create_failure(),
             Effect::StoreGenesis(genesis) => {

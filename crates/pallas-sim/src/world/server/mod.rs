@@ -4,6 +4,7 @@ mod administration;
 mod backup;
 mod disk;
 mod partial_copies;
+mod partial_log;
 
 use std::time::Duration;
 

@@ -1,14 +1,18 @@
-//! Servers that serve before their disk has every attachment.
+//! Servers that serve before their disk has every stripe.
 
 use std::time::Duration;
 
+use pallas_codec::entry::WritePosition;
 use pallas_server_core::archive::{AdminRequest, ArchiveEffect, Work, Workspace};
-use pallas_server_core::{Effect, ServerState};
+use pallas_server_core::{Effect, Event, ServerState, StoreEffect};
 use pallas_wire::compatibility::FormatLevel;
 use pallas_wire::holder_message::HolderRequest;
+use pallas_wire::ids::Epoch;
 use pallas_wire::message::{ServerBody, ServerMessage};
+use rand::Rng;
 
 use super::ServerNode;
+use crate::action::ServerTask;
 use crate::environment::Situation;
 use crate::violation::Check;
 use crate::world::World;
@@ -57,12 +61,38 @@ impl World {
         Duration::ZERO
     }
 
+    /// Runs `effect`, whose data is only on the devices, again later. It may also time out, and then returns its event.
+    pub(super) fn defer_store_effect(&mut self, index: usize, epoch: Epoch, effect: StoreEffect) -> Option<Event> {
+        let description = format_args!("s{index} has saved a write whose records it lacks");
+        self.environment.require(Check::Rule("S12"), !matches!(effect, StoreEffect::Apply { .. }), description);
+        if let Some(event) = effect.create_deferral().filter(|_| self.environment.rng.random_bool(0.05)) {
+            return Some(Event::Store { epoch, event });
+        }
+        let delay = self.environment.draw_duration(Duration::from_millis(300));
+        self.schedule_server_task(index, delay, ServerTask::Execute(Effect::Store { epoch, effect }));
+        None
+    }
+
     /// Checks an `effect` of the server at `index` against the stripes that its disk really has.
     pub(super) fn check_partial_copy(&mut self, index: usize, effect: &Effect) {
         let (node, environment) = (&self.servers[index], &mut self.environment);
         let Some(archive) = node.process.as_ref().map(|process| process.machine.archive()) else { return };
         let Some(manifest) = archive.manifest() else { return };
         let has_file = |hash| node.disk.files.stripes.contains_key(&hash);
+        if let Effect::Archive(ArchiveEffect::Run { workspace: Workspace::Live, work, .. }) = effect {
+            let positions = match work {
+                Work::BuildSegment { positions, .. }
+                | Work::MergeKeyRange { positions, .. }
+                | Work::RewriteSegment { positions, .. } => Some(positions.clone()),
+                Work::ReencryptSegment(step) => Some(step.positions.clone()),
+                Work::SurveyErasures { .. } => Some(WritePosition(0)..=WritePosition(u64::MAX)),
+                _ => None,
+            };
+            let mut entries = node.process.iter().flat_map(|process| process.workers.live.iter_remote_entries());
+            let is_local =
+                positions.is_none_or(|positions| entries.all(|(.., entry)| !positions.contains(&entry.position)));
+            environment.require(Check::Rule("S12"), is_local, format_args!("s{index} rewrites a block that it lacks"));
+        }
         match effect {
             Effect::Archive(ArchiveEffect::Run { work, .. }) => match work {
                 Work::InstallPartialSegments(_) if !environment.settings.archive.defers_attachments => {

@@ -1,0 +1,244 @@
+//! Fetches the sections that reads and writes lack (rule S12). They are too small for turns, so they travel in *rounds*:
+//! one request to each of a few holders, which lists all ranges. See journal/on-demand-restore.md.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use pallas_codec::erasure::get_rows;
+use pallas_codec::hash::Hash;
+use pallas_wire::holder_message::{HolderRequest, MAX_ROW_RANGES, RowRange};
+use pallas_wire::simulation::RareState;
+use pallas_wire::stripe::{HolderId, Stripe};
+use pallas_wire::time::Instant;
+
+use crate::archive::context::Context;
+use crate::archive::effect::{CodedRange, JobId, StripeRange, Urgency, Work, WorkError, WorkOutput, Workspace};
+use crate::archive::manifest::Manifest;
+use crate::archive::verification::can_verify;
+use crate::link::Class;
+
+/// A serving server waits this long after a round for each holder that it has asked, so that the channel accesses of the
+/// rounds take about a tenth of the link.
+const PAUSE_PER_HOLDER: Duration = Duration::from_millis(8);
+/// A round ends with the range that reaches this size. For a larger range, the whole stripe is pulled.
+const MAX_ROUND_BYTES: u32 = 96 << 10;
+/// Backlogs get no further round while this many ranges are on their way.
+const MAX_OPEN_RANGES: usize = 3 * MAX_ROW_RANGES;
+/// After this time other holders are asked too, and after the second the whole stripe is pulled.
+const RESPONSE_DELAY: Duration = Duration::from_secs(1);
+const RANGE_TIMEOUT: Duration = Duration::from_secs(4);
+
+struct OpenRange {
+    stripe: Arc<Stripe>,
+    /// By fragment index.
+    extracts: BTreeMap<u8, Bytes>,
+    asked_holders: Vec<HolderId>,
+    opened_at: Instant,
+    /// When the holders that have not answered count as late.
+    retry_at: Instant,
+}
+
+struct RowRequest {
+    holder: HolderId,
+    ranges: Vec<StripeRange>,
+    sent_at: Instant,
+}
+
+#[derive(Default)]
+pub(in crate::archive) struct RangeFetcher {
+    /// The ranges that are not requested yet. `queues` may still have others.
+    queued: BTreeMap<StripeRange, Urgency>,
+    queues: BTreeMap<Urgency, VecDeque<StripeRange>>,
+    open: BTreeMap<StripeRange, OpenRange>,
+    /// The ranges that the driver is storing.
+    submitted: BTreeMap<JobId, BTreeSet<StripeRange>>,
+    requests: BTreeMap<u64, RowRequest>,
+    next_round_at: Instant,
+    /// The stripes of the ranges that have been given up.
+    failed_stripes: BTreeSet<Hash>,
+}
+
+impl RangeFetcher {
+    pub fn add_ranges(&mut self, ranges: Vec<StripeRange>, urgency: Urgency) {
+        for range in ranges {
+            let is_known = self.queued.get(&range).is_some_and(|&queued| queued <= urgency)
+                || self.open.contains_key(&range)
+                || self.submitted.values().any(|ranges| ranges.contains(&range));
+            if !is_known {
+                self.queued.insert(range, urgency);
+                self.queues.entry(urgency).or_default().push_back(range);
+            }
+        }
+    }
+
+    pub fn on_offline(&mut self, now: Instant, holder: HolderId) {
+        for (_, request) in self.requests.extract_if(.., |_, request| request.holder == holder) {
+            for range in request.ranges {
+                self.open.entry(range).and_modify(|open| open.retry_at = open.retry_at.min(now + RESPONSE_DELAY / 4));
+            }
+        }
+    }
+
+    /// Ignores a response to a request that `holder` has not got.
+    pub fn on_rows(
+        &mut self,
+        context: &mut Context,
+        holder: HolderId,
+        request_id: u64,
+        extracts: Vec<Vec<(u8, Bytes)>>,
+    ) {
+        let answered = self.requests.extract_if(request_id..=request_id, |_, request| request.holder == holder).next();
+        let mut complete = Vec::new();
+        for (range, extracts) in answered.into_iter().flat_map(|(_, request)| request.ranges).zip(extracts) {
+            let Some(open) = self.open.get_mut(&range) else { continue };
+            let data_count = open.stripe.data_count;
+            let size = 2 * get_rows(range.get_bytes(), data_count).len();
+            open.extracts.extend(extracts.into_iter().filter(|(_, extract)| extract.len() == size));
+            if open.extracts.len() >= data_count.into() {
+                complete.push(CodedRange {
+                    range,
+                    data_count,
+                    extracts: Vec::from_iter(std::mem::take(&mut open.extracts)),
+                });
+                self.open.remove(&range);
+            }
+        }
+        if !complete.is_empty() {
+            RareState::SectionFetched.record();
+            let job = context.allocate_job();
+            self.submitted.insert(job, complete.iter().map(|coded| coded.range).collect());
+            context.start_work(job, Workspace::Live, Work::StoreRanges(complete));
+        }
+    }
+
+    pub fn owns_job(&self, job: JobId) -> bool {
+        self.submitted.contains_key(&job)
+    }
+
+    /// A range has no tag for each fragment, so only the pull of its stripe can tell which holder has sent wrong rows.
+    pub fn on_finished(&mut self, context: &mut Context, job: JobId, result: Result<WorkOutput, WorkError>) {
+        self.submitted.remove(&job);
+        match result {
+            Ok(WorkOutput::Filtered(rejected_hashes)) => self.failed_stripes.extend(rejected_hashes),
+            Ok(output) => unreachable!("storing ranges gave {output:?}"),
+            Err(error) => context.record_error("storing fetched sections", error),
+        }
+    }
+
+    /// Starts the round that is due. Returns the stripes that have to be pulled whole instead.
+    pub fn run_due_work(&mut self, context: &mut Context, manifest: &Manifest, is_serving: bool) -> BTreeSet<Hash> {
+        while self.has_due_ranges(context) && context.is_due(self.next_round_at) {
+            let holder_count = self.start_round(context, manifest);
+            self.next_round_at = context.now + PAUSE_PER_HOLDER * holder_count as u32 * u32::from(is_serving);
+        }
+        self.failed_stripes.iter().for_each(|_| RareState::SectionGivenUp.record());
+        std::mem::take(&mut self.failed_stripes)
+    }
+
+    fn has_due_ranges(&self, context: &mut Context) -> bool {
+        let retry_time = self.open.values().map(|open| open.retry_at).min();
+        retry_time.is_some_and(|time| context.is_due(time))
+            || self.queues.iter().any(|(&urgency, queue)| !queue.is_empty() && self.may_open_range(urgency))
+    }
+
+    fn may_open_range(&self, urgency: Urgency) -> bool {
+        self.open.len() < MAX_OPEN_RANGES * if urgency == Urgency::Interactive { 2 } else { 1 }
+    }
+
+    fn open_next_range(&mut self, now: Instant, manifest: &Manifest) -> Option<StripeRange> {
+        loop {
+            let (&urgency, _) = self.queues.iter().find(|(_, queue)| !queue.is_empty())?;
+            let may_open = self.may_open_range(urgency);
+            let range = self.queues.get_mut(&urgency).filter(|_| may_open)?.pop_front()?;
+            match self.queued.remove(&range).and(manifest.get_stripe(range.hash)).cloned() {
+                Some(_) if range.length > MAX_ROUND_BYTES => _ = self.failed_stripes.insert(range.hash),
+                Some(stripe) => {
+                    let (extracts, asked_holders) = Default::default();
+                    self.open
+                        .insert(range, OpenRange { stripe, extracts, asked_holders, opened_at: now, retry_at: now });
+                    return Some(range);
+                }
+                None => {}
+            }
+        }
+    }
+
+    /// Returns the number of holders that it has asked.
+    fn start_round(&mut self, context: &mut Context, manifest: &Manifest) -> usize {
+        let now = context.now;
+        let late_requests = self.requests.values().filter(|request| request.sent_at + RESPONSE_DELAY <= now);
+        let late_holders = BTreeSet::from_iter(late_requests.map(|request| request.holder));
+        let mut retried =
+            Vec::from_iter(self.open.iter().filter(|(_, open)| open.retry_at <= now).map(|(&range, _)| range));
+        let (mut round, mut byte_count) = (BTreeMap::<HolderId, Vec<StripeRange>>::new(), 0);
+        for _ in 0..MAX_ROW_RANGES {
+            let Some(range) = retried.pop().or_else(|| self.open_next_range(now, manifest)) else { break };
+            let open = self.open.get_mut(&range).expect("`range` is open");
+            // The same few holders answer every round, because each costs two channel accesses.
+            let rank_holder = |holder, fragment_count| {
+                let is_avoided = late_holders.contains(&holder) || context.link.costs.is_slow(holder);
+                (is_avoided, !round.contains_key(&holder), Reverse(fragment_count))
+            };
+            let Some(holders) = open.select_holders(context, rank_holder) else {
+                self.open.remove(&range);
+                self.failed_stripes.insert(range.hash);
+                continue;
+            };
+            holders.iter().for_each(|&holder| round.entry(holder).or_default().push(range));
+            open.asked_holders.extend(holders);
+            open.retry_at = now + RESPONSE_DELAY;
+            byte_count += range.length;
+            if byte_count >= MAX_ROUND_BYTES {
+                break;
+            }
+        }
+        let holder_count = round.len();
+        round.into_iter().for_each(|(holder, ranges)| self.send_request(context, holder, ranges));
+        holder_count
+    }
+
+    fn send_request(&mut self, context: &mut Context, holder: HolderId, ranges: Vec<StripeRange>) {
+        let (mut row_ranges, mut byte_count) = (Vec::new(), 0);
+        for range in &ranges {
+            let stripe = &self.open[range].stripe;
+            let rows = get_rows(range.get_bytes(), stripe.data_count);
+            byte_count += 2 * rows.len() * stripe.locations.iter().filter(|location| location.holder == holder).count();
+            row_ranges.push(RowRange::new(range.hash, stripe.data_count, rows));
+        }
+        let request_id = context.allocate_request_id();
+        context.link.charge_message(context.now, Class::Interactive, holder, byte_count as u64);
+        context.send_request(holder, HolderRequest::ReadRows { request_id, ranges: row_ranges });
+        self.requests.insert(request_id, RowRequest { holder, ranges, sent_at: context.now });
+    }
+}
+
+impl OpenRange {
+    /// Returns the further holders to ask, those with the lowest rank: enough to do without any one of them, and without
+    /// those that were asked before. Returns `None` if the range has to be given up.
+    fn select_holders<Rank: Ord>(
+        &self,
+        context: &Context,
+        rank_holder: impl Fn(HolderId, usize) -> Rank,
+    ) -> Option<Vec<HolderId>> {
+        let presence = &*context.presence;
+        let is_usable = |holder| presence.get_device(holder).is_some_and(|device| can_verify(presence, device));
+        let mut holders = self.stripe.count_fragments_by_holder(is_usable);
+        let data_count = usize::from(self.stripe.data_count);
+        let usable_count: usize = holders.iter().map(|&(_, count)| count).sum();
+        if usable_count + self.extracts.len() < data_count || context.now >= self.opened_at + RANGE_TIMEOUT {
+            return None;
+        }
+        holders.retain(|(holder, _)| !self.asked_holders.contains(holder));
+        holders.sort_by_cached_key(|&(holder, count)| rank_holder(holder, count));
+        let (mut total_count, mut largest_count) = (self.extracts.len(), 0);
+        let selected = holders.into_iter().take_while(|&(_, count)| {
+            let is_needed = total_count < data_count + largest_count;
+            (total_count, largest_count) = (total_count + count, largest_count.max(count));
+            is_needed
+        });
+        Some(selected.map(|(holder, _)| holder).collect())
+    }
+}
