@@ -24,6 +24,9 @@ A repeat must not subtract an increment twice.
 | A marker record with the undone positions | Rejected. A forced recovery reuses positions, salvage can separate a marker from its write, and 0.4 refuses an export with an unknown reserved collection |
 | **The author's name states the selection:** `undo of ward-1 from … to …` | Chosen. It is atomic with the write, readable in every history, and needs no format. Before it writes, an undo checks that the earlier ones explain the record's state |
 
+My first version wrote only records whose value changed. Two runs of a script, undone one after the other, then left the
+first run's value: nothing recorded its undo. An empty `patch` now does.
+
 ## How it is written
 
 | Option | Verdict |

@@ -92,7 +92,7 @@ impl UndoArguments {
                 if decision.change.is_some() && !self.dry_run {
                     changed_keys.push(key.clone());
                 } else {
-                    report.changed_records += usize::from(decision.change.is_some());
+                    report.changed_records += usize::from(!decision.reverted.is_empty());
                     report.reverted.extend(decision.reverted);
                     report.undecided.extend(decision.undecided);
                 }
@@ -120,7 +120,8 @@ impl UndoArguments {
                     report.undecided.extend(decision.undecided);
                     if let Some(change) = decision.change {
                         load.add_write(author.clone(), time_ms, change, false)?;
-                        (report.changed_records, report.time_ms) = (report.changed_records + 1, Some(time_ms));
+                        report.changed_records += usize::from(!decision.reverted.is_empty());
+                        report.time_ms = Some(time_ms);
                     }
                 }
             }

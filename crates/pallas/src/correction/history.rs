@@ -66,3 +66,19 @@ pub fn format_key(key: &RecordKey) -> String {
     };
     format!("{}/{}", key.collection, key.id).chars().map(escape).collect()
 }
+
+/// The position of the entry equals its time.
+#[cfg(test)]
+pub fn create_test_entry(device: &str, time_ms: i64, operation: Operation, value: &str) -> LogEntry {
+    use pallas_codec::entry::{Outcome, ProducerId, WriteId, WritePosition};
+    LogEntry {
+        position: WritePosition(time_ms as u64),
+        write_id: WriteId { producer: ProducerId([0; 12]), sequence: time_ms as u64 },
+        device: device.into(),
+        time_ms,
+        key: RecordKey { collection: "patients".into(), id: "1".into() },
+        operation,
+        value: value.to_owned().into(),
+        outcome: Outcome::Applied,
+    }
+}

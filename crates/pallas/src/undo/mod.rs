@@ -4,7 +4,7 @@ mod replay;
 pub mod report;
 
 use anyhow::Result;
-use pallas_codec::entry::{LogEntry, RecordKey};
+use pallas_codec::entry::{LogEntry, Operation, RecordKey};
 use pallas_model::record::validate_change;
 use pallas_server::admin::AdminClient;
 use pallas_server::admin::corrections::WriteSelection;
@@ -17,11 +17,12 @@ pub use self::replay::format_author;
 use self::replay::{RecordUndo, find_first_position, plan_undo};
 use self::report::{Item, Obstacle};
 use crate::correction::history::{create_replacement, is_upload_erased, read_attachment_histories, replay_history};
-use crate::correction::merge::{Difference, are_states_equal, list_differences};
+use crate::correction::merge::{Difference, list_differences};
 
 /// What an undo does to one record or attachment.
 #[derive(Default)]
 pub struct Decision {
+    /// It may change nothing, and only record the undo in the history.
     pub change: Option<Change>,
     /// The members that `change` reverts.
     pub reverted: Vec<Item>,
@@ -45,7 +46,7 @@ pub fn decide_record(server: &mut AdminClient, history: &[LogEntry], selection: 
         let obstacle = Obstacle::LaterEdit { device: entry.device.clone(), time_ms: entry.time_ms };
         decision.undecided.push(create_item(difference, Some(obstacle)));
     }
-    if are_states_equal(&undo.current, &undo.target) {
+    if !undo.has_effect {
         return Ok(decision);
     }
     let obstacle = find_obstacle(server, history, selection, &undo)?;
@@ -54,7 +55,15 @@ pub fn decide_record(server: &mut AdminClient, history: &[LogEntry], selection: 
     if obstacle.is_some() {
         decision.undecided.extend(items);
     } else {
-        (decision.change, decision.reverted) = (Some(create_replacement(key, &undo.target)), items.collect());
+        decision.reverted.extend(items);
+        let can_patch =
+            decision.reverted.is_empty() && undo.target.is_some() && !is_reserved_collection(&key.collection);
+        let change = if can_patch {
+            Change::new(key.clone(), Operation::Patch, "{}")
+        } else {
+            create_replacement(key, &undo.target)
+        };
+        decision.change = Some(change);
     }
     Ok(decision)
 }
@@ -82,7 +91,8 @@ fn find_obstacle(
     {
         return Ok(Some(Obstacle::UploadInProgress));
     }
-    let is_record_deleted = undo.target.is_none() && !is_reserved_collection(&change.key.collection);
+    let is_record_deleted =
+        undo.target.is_none() && undo.current.is_some() && !is_reserved_collection(&change.key.collection);
     Ok((is_record_deleted && hides_attachment(server, &change.key, history, selection)?)
         .then_some(Obstacle::HasAttachments))
 }

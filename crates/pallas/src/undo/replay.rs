@@ -3,8 +3,9 @@
 //! The other writes are replayed with the changes that each has made. The author's name of an undo states its selection,
 //! so a record's own history says which of its writes are already undone. journal/undo.md has the reasons.
 
+use itertools::izip;
 use jiff::Timestamp;
-use pallas_codec::entry::{LogEntry, WritePosition};
+use pallas_codec::entry::{LogEntry, Operation, WritePosition};
 use pallas_server::admin::corrections::{UNDO_AUTHOR_PREFIX, WriteSelection};
 
 use crate::correction::history::{State, apply_entry};
@@ -17,6 +18,9 @@ pub struct RecordUndo<'a> {
     pub target: State,
     /// The later writes that have changed a member again. The `new` value of each stays.
     pub later_edits: Vec<(&'a LogEntry, Difference)>,
+    /// Whether the undo cancels or restores a write that may matter to a later undo. It then has to be logged, even if
+    /// `target` equals `current`.
+    pub has_effect: bool,
 }
 
 pub fn format_author(device: &str, from: Timestamp, to: Timestamp) -> String {
@@ -36,11 +40,13 @@ fn parse_author(author: &str) -> Option<WriteSelection> {
 
 /// Returns `None` if the earlier undos in `history` do not explain its state, as after a forced recovery that lost writes.
 pub fn plan_undo<'a>(history: &'a [LogEntry], selection: &WriteSelection) -> Option<RecordUndo<'a>> {
-    if history.iter().any(|entry| parse_author(&entry.device).is_some()) {
-        let unchanged = replay_remaining_writes(history, Vec::new());
+    let [before, after] =
+        [Vec::new(), vec![selection.clone()]].map(|selections| find_remaining_writes(history, selections));
+    if before.contains(&false) {
+        let unchanged = replay_remaining_writes(history, &before, &before);
         are_states_equal(&unchanged.current, &unchanged.target).then_some(())?;
     }
-    let mut undo = replay_remaining_writes(history, vec![selection.clone()]);
+    let mut undo = replay_remaining_writes(history, &before, &after);
     let first_position = find_first_position(history, selection);
     undo.later_edits.retain(|(entry, _)| entry.position > first_position);
     Some(undo)
@@ -50,19 +56,31 @@ pub fn find_first_position(history: &[LogEntry], selection: &WriteSelection) -> 
     history.iter().find(|entry| selection.matches_entry(entry)).map_or(WritePosition(u64::MAX), |entry| entry.position)
 }
 
-fn replay_remaining_writes(history: &[LogEntry], mut selections: Vec<WriteSelection>) -> RecordUndo<'_> {
+/// Returns for each write whether it is neither an undo nor cancelled by one, or by `selections`.
+fn find_remaining_writes(history: &[LogEntry], mut selections: Vec<WriteSelection>) -> Vec<bool> {
     // An undo cancels the earlier writes that it selects, unless a later one has cancelled it.
-    let mut is_remaining = |entry: &LogEntry| {
+    let is_remaining = |entry: &LogEntry| {
         let (is_cancelled, undone) =
             (selections.iter().any(|other| other.matches_entry(entry)), parse_author(&entry.device));
         let is_remaining = !is_cancelled && undone.is_none();
         selections.extend(undone.filter(|_| !is_cancelled));
         is_remaining
     };
-    let entries = Vec::from_iter(history.iter().rev().map(|entry| (entry, is_remaining(entry))));
+    let mut flags = Vec::from_iter(history.iter().rev().map(is_remaining));
+    flags.reverse();
+    flags
+}
+
+fn replay_remaining_writes<'a>(
+    history: &'a [LogEntry],
+    was_remaining: &[bool],
+    is_remaining: &[bool],
+) -> RecordUndo<'a> {
     let mut undo = RecordUndo::default();
-    for (entry, is_remaining) in entries.into_iter().rev() {
+    for (entry, &was_remaining, &is_remaining) in izip!(history, was_remaining, is_remaining) {
         let after = apply_entry(&undo.current, entry);
+        undo.has_effect |= was_remaining != is_remaining
+            && (entry.operation == Operation::Patch || !are_states_equal(&undo.current, &after));
         if is_remaining && undo.target == undo.current {
             undo.target = after.clone();
         } else if is_remaining {
@@ -78,10 +96,9 @@ fn replay_remaining_writes(history: &[LogEntry], mut selections: Vec<WriteSelect
 #[cfg(test)]
 mod tests {
     use pallas_codec::entry::Operation::{Delete, Increment, Patch, Put};
-    use pallas_codec::entry::{Operation, Outcome, ProducerId, RecordKey, WriteId};
 
     use super::*;
-    use crate::correction::history::create_replacement;
+    use crate::correction::history::{create_replacement, create_test_entry};
     use crate::correction::merge::get_text;
 
     /// The time of each write is its position.
@@ -90,17 +107,7 @@ mod tests {
 
     impl History {
         fn write(mut self, device: &str, operation: Operation, value: &str) -> Self {
-            let position = self.0.len() as u64 + 1;
-            self.0.push(LogEntry {
-                position: WritePosition(position),
-                write_id: WriteId { producer: ProducerId([0; 12]), sequence: position },
-                device: device.into(),
-                time_ms: position as i64,
-                key: RecordKey { collection: "patients".into(), id: "1".into() },
-                operation,
-                value: value.to_owned().into(),
-                outcome: Outcome::Applied,
-            });
+            self.0.push(create_test_entry(device, self.0.len() as i64 + 1, operation, value));
             self
         }
 
@@ -113,13 +120,13 @@ mod tests {
             let undo = plan_undo(&self.0, &selection).unwrap();
             assert_eq!(undo.target.as_ref().map_or("", get_text), expected);
             assert_eq!(Vec::from_iter(undo.later_edits.iter().map(|(_, edit)| edit.path.join("."))), paths);
-            if are_states_equal(&undo.current, &undo.target) {
+            if !undo.has_effect {
                 return self;
             }
             let operation = create_replacement(&self.0[0].key, &undo.target).operation;
             let history = self.write(&format_author(device, from, to), operation, expected);
             let repeat = plan_undo(&history.0, &selection).unwrap();
-            assert_eq!(repeat.current, repeat.target);
+            assert!(repeat.current == repeat.target && !repeat.has_effect);
             history
         }
     }
@@ -163,6 +170,16 @@ mod tests {
             .write("script", Patch, r#"{"x":3}"#)
             .undo("script", 2..=2, r#"{"x":3,"y":1}"#, &["x"])
             .undo("script", 2..=3, r#"{"x":1,"y":1}"#, &[]);
+    }
+
+    #[test]
+    fn two_runs_of_a_script_are_undone_in_either_order() {
+        for second_edit in [r#"{"x":2}"#, r#"{"x":3}"#] {
+            let run_twice =
+                || create_record(r#"{"x":1}"#).write("script", Patch, r#"{"x":2}"#).write("script", Patch, second_edit);
+            run_twice().undo("script", 2..=2, second_edit, &["x"]).undo("script", 3..=3, r#"{"x":1}"#, &[]);
+            run_twice().undo("script", 3..=3, r#"{"x":2}"#, &[]).undo("script", 2..=2, r#"{"x":1}"#, &[]);
+        }
     }
 
     #[test]
