@@ -727,6 +727,9 @@ components:
         state: {type: string, enum: [pending, saved]}
         position: {type: integer, format: int64}
         outcome: {$ref: "#/components/schemas/Outcome"}
+        copy_count:
+          type: integer
+          description: From `getWrite`, while pending. The other devices that have stored the write, and can deliver it.
     WriteSummary:
       type: object
       required: [write_id, state, time_ms, writes]
@@ -914,6 +917,7 @@ components:
         - storage
         - network
         - power
+        - relay
       properties:
         state: {type: string, enum: [online, restoring, offline]}
         epoch: {type: integer, format: int64}
@@ -941,6 +945,15 @@ components:
         storage: {$ref: "#/components/schemas/StorageStatus"}
         network: {$ref: "#/components/schemas/NetworkStatus"}
         power: {$ref: "#/components/schemas/PowerNeeds"}
+        relay: {$ref: "#/components/schemas/RelayStatus"}
+    RelayStatus:
+      type: object
+      required: [has_enrolment_proof, peer_count, copied_writes, carried_writes]
+      properties:
+        has_enrolment_proof: {type: boolean, description: A server has given the device what it needs to connect to others.}
+        peer_count: {type: integer, format: int64, description: The devices to which this one is connected.}
+        copied_writes: {type: integer, format: int64, description: The pending writes that another device has stored.}
+        carried_writes: {type: integer, format: int64, description: The writes of other devices that this one has stored.}
     PowerNeeds:
       type: object
       required: [needs_wake_lock, needs_multicast_lock, next_run_in_ms]

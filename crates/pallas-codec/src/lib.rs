@@ -9,7 +9,7 @@ pub mod erasure;
 #[cfg(test)]
 mod fuzzing;
 pub mod hash;
-mod key_wrapping;
+pub mod key_wrapping;
 pub mod keyring;
 pub mod mutation;
 #[cfg(test)]

@@ -7,7 +7,7 @@ use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 
 use crate::cipher::DataKey;
-use crate::key_wrapping::{WrappedKey, derive_public_key};
+use crate::key_wrapping::{SitePublicKey, WrappedKey};
 use crate::keyring::KeyId;
 use crate::signing::{PublicKey, Signature, SigningKey};
 use crate::versioned::Format;
@@ -47,8 +47,7 @@ struct OrderContent {
     earlier_key_ids: BTreeSet<KeyId>,
     /// Those keys, encrypted under the new one.
     earlier_keys: Vec<u8>,
-    /// The X25519 key to which a device can seal data for the site's servers. The new key determines its private key.
-    site_public_key: [u8; 32],
+    site_public_key: SitePublicKey,
 }
 
 /// It has no secret in the clear. A clone takes constant time.
@@ -77,7 +76,7 @@ impl RekeyOrder {
             fleet_copy,
             earlier_key_ids: earlier_keys.iter().map(KeyId::from_key).collect(),
             earlier_keys: key.encrypt(EARLIER_KEYS_DOMAIN, &Vec::from_iter(earlier_keys.iter().flat_map(|key| key.0))),
-            site_public_key: derive_public_key(&key),
+            site_public_key: SitePublicKey::derive(&key),
         };
         let signature = fleet.signing_key.sign(SIGNATURE_DOMAIN, &SIGNED_FORMAT.encode(&(fleet.site_id, &content)));
         Ok(Self(Arc::new((content, signature))))
@@ -106,10 +105,17 @@ impl RekeyOrder {
         self.key_id() == id || self.content().earlier_key_ids.contains(&id)
     }
 
-    pub(crate) fn verify(&self, holder: &KeyHolder) -> Result<(), RekeyError> {
+    pub fn get_site_public_key(&self) -> SitePublicKey {
+        self.content().site_public_key
+    }
+
+    pub fn is_signed_by(&self, fleet_key: PublicKey, site_id: [u8; 16]) -> bool {
         let (content, signature) = &*self.0;
-        let signed = SIGNED_FORMAT.encode(&(holder.site_id, content));
-        holder.fleet_key.verify(SIGNATURE_DOMAIN, &signed, signature).then_some(()).ok_or(RekeyError::InvalidSignature)
+        fleet_key.verify(SIGNATURE_DOMAIN, &SIGNED_FORMAT.encode(&(site_id, content)), signature)
+    }
+
+    pub(crate) fn verify(&self, holder: &KeyHolder) -> Result<(), RekeyError> {
+        self.is_signed_by(holder.fleet_key, holder.site_id).then_some(()).ok_or(RekeyError::InvalidSignature)
     }
 
     /// Returns the order's key, if `holder` is a recipient or the fleet.

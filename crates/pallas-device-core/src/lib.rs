@@ -24,6 +24,7 @@ mod outbox;
 pub mod power;
 mod ready;
 pub mod recent_uploads;
+mod relay;
 mod request;
 mod request_gate;
 mod rows;
@@ -38,7 +39,7 @@ mod upload;
 mod work_budget;
 
 use pallas_codec::entry::{WriteId, WritePosition};
-use pallas_wire::client_message::SiteState;
+use pallas_wire::client_message::{ClientReply, SiteState};
 use pallas_wire::collection::ATTACHMENT_COLLECTION;
 use pallas_wire::compatibility::Release;
 use pallas_wire::holder_message::HolderRequest;
@@ -58,6 +59,8 @@ pub use self::client::{Client, PendingUpload};
 pub use self::error::ClientError;
 pub use self::idempotency::REMEMBERED_IDEMPOTENCY_KEY_COUNT;
 pub use self::ready::{Output, Ready};
+use self::relay::Relay;
+pub use self::relay::{PeerInput, PeerOutput, RelayIdentity, RelayStatus};
 pub use self::request::{
     Consistency, PartialPages, Read, ReadId, ReadOutput, ReadValue, RecordView, ShownVersions, Source, WriteFilter,
     WriteRequest, WriteState, WriteSummary,
@@ -74,6 +77,7 @@ pub enum Input {
     Disconnected { connection: ConnectionId },
     PowerChanged { is_charging: bool },
     BlockJobFinished(BlockResult),
+    Peer(PeerInput),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -90,6 +94,7 @@ pub enum Event {
 pub struct Device {
     acceptor: Acceptor,
     client: Client,
+    relay: Option<Relay>,
     open_uploads: OpenUploads,
     digest_job: Option<holder::DigestJob>,
     is_charging: bool,
@@ -117,6 +122,7 @@ impl Device {
         Ok(Self {
             acceptor,
             client,
+            relay: None,
             open_uploads: OpenUploads::default(),
             digest_job: None,
             is_charging: false,
@@ -141,7 +147,11 @@ impl Device {
     pub fn handle_input(&mut self, now: Instant, storage: &mut dyn Storage, input: Input) -> Result<(), StorageError> {
         let previous_server = self.acceptor.certified_server();
         match input {
-            Input::Connected { connection, server } => self.acceptor.on_connected(connection, server),
+            Input::Connected { connection, server } => {
+                self.acceptor.on_connected(connection, server);
+                self.handle_peer_input(now, storage, PeerInput::ServerDialed)?;
+            }
+            Input::Peer(input) => self.handle_peer_input(now, storage, input)?,
             Input::Message { connection, message } => {
                 if let Some(delivery) = self.acceptor.handle_message(now, storage, connection, message)? {
                     self.handle_delivery(now, storage, delivery)?;
@@ -162,6 +172,7 @@ impl Device {
             self.client.server_release = self.acceptor.get_server_release().unwrap_or(Release::CURRENT);
             self.client.replace_session(storage, server.map(|server| server.epoch))?;
             (self.reported_space, self.digest_job) = (None, None);
+            self.reset_delivery();
         }
         // A device that takes part in a forced recovery has released all its writes before the order.
         if self.acceptor.has_recovery_order && matches!(self.client.get_site_state(), Some(SiteState::Restoring(_))) {
@@ -266,6 +277,7 @@ impl Device {
             self.digest_job = None;
             self.acceptor.send(DeviceBody::Holder(response));
         }
+        let peers = self.poll_relay(now, storage)?;
         self.report_changed_space(storage);
         let messages = std::iter::from_fn(|| self.acceptor.poll_message()).collect();
         let closed_connections = self.acceptor.take_closed_connections();
@@ -273,12 +285,15 @@ impl Device {
             messages,
             events: self.client.events.drain(..).collect(),
             closed_connections,
+            peers,
             block_job: self.client.take_block_job(),
         }))
     }
 
     pub fn next_deadline(&self) -> Option<Instant> {
-        if self.digest_job.is_some() { Some(Instant::default()) } else { self.client.next_deadline }
+        let relay_deadline = self.relay.as_ref().and_then(|relay| relay.next_deadline);
+        let digest_deadline = self.digest_job.as_ref().map(|_| Instant::default());
+        [self.client.next_deadline, relay_deadline, digest_deadline].into_iter().flatten().min()
     }
 
     pub fn discovery_mode(&self) -> DiscoveryMode {
@@ -294,6 +309,7 @@ impl Device {
             epoch: self.acceptor.known_epochs().certified,
             is_voter: self.acceptor.is_voter(),
             is_charging: self.is_charging,
+            relay: self.get_relay_status(),
             ..self.client.get_status()
         }
     }
@@ -305,6 +321,7 @@ impl Device {
         delivery: Delivery,
     ) -> Result<(), StorageError> {
         match delivery {
+            Delivery::Client(ClientReply::Custody(reply)) => self.handle_custody_reply(storage, reply),
             Delivery::Client(reply) => self.client.handle_reply(now, storage, reply),
             Delivery::Prefetch(_, HolderRequest::CancelReads) => Ok(()),
             Delivery::Prefetch(connection, request) => {

@@ -4,7 +4,7 @@ use pallas_wire::ids::ConnectionId;
 use pallas_wire::message::DeviceMessage;
 
 use crate::storage::{StorageError, Transaction};
-use crate::{BlockJob, Event};
+use crate::{BlockJob, Event, PeerOutput};
 
 /// The output of a transaction that has not committed. Only [`Self::persist`] releases it.
 #[must_use = "the transaction must be committed, and its output sent"]
@@ -15,6 +15,7 @@ pub struct Output {
     pub events: Vec<Event>,
     /// The driver must close these connections.
     pub closed_connections: Vec<ConnectionId>,
+    pub peers: PeerOutput,
     pub block_job: Option<BlockJob>,
 }
 

@@ -15,6 +15,9 @@ const CACHE_PERCENT: u64 = 8;
 const RECOVERY_PERCENT: u64 = 3;
 const SEAL_PERCENT: u64 = 8;
 
+/// The limit on the copies of other devices' writes. They have no share, and use only space that no table has reserved.
+const MAX_CUSTODY_PERCENT: u64 = 16;
+
 /// Holds one member's fragments of all the batches that can be unsaved at once.
 const MIN_RECOVERY_BYTES: u64 = 256 << 10;
 
@@ -39,6 +42,7 @@ pub struct SpaceUsage {
     pub tail_bytes: u64,
     /// Evictable and subscribed records.
     pub cache_bytes: u64,
+    pub custody_bytes: u64,
 }
 
 impl SpaceUsage {
@@ -75,7 +79,14 @@ impl SpaceUsage {
             }
             Table::Subscribed => cache_bytes + shared_bytes,
             Table::Cache => cache_bytes,
+            Table::Custody => (shared_bytes.saturating_sub(self.custody_bytes) / 2)
+                .min(self.get_share_bytes(MAX_CUSTODY_PERCENT).saturating_sub(self.custody_bytes)),
         }
+    }
+
+    /// Returns whether copies take more unreserved space than they leave. Deleting some then keeps that from running out.
+    pub fn has_excess_custody(&self) -> bool {
+        self.custody_bytes > self.get_available_bytes(Table::Subscribed) - self.get_available_bytes(Table::Cache)
     }
 
     /// Returns what counts against the outbox's share. However much content waits, half of [`OUTBOX_PERCENT`] is left to records.
@@ -184,6 +195,24 @@ mod tests {
                 [Table::Outbox, Table::Tail].map(|table| usage.get_available_bytes(table)),
                 [7_000_000, 8_000_000]
             );
+        }
+    }
+
+    #[test]
+    fn copies_give_all_their_space_to_a_table_that_grows() {
+        for table in [Table::Outbox, Table::Fragments] {
+            let mut usage = SpaceUsage { cap_bytes: CAP_BYTES, free_bytes: CAP_BYTES, ..SpaceUsage::default() };
+            usage.custody_bytes = usage.get_available_bytes(Table::Custody);
+            usage.free_bytes -= usage.custody_bytes;
+            assert_eq!(usage.custody_bytes, 16_000_000);
+            while usage.get_available_bytes(table) >= 1000 {
+                usage.free_bytes -= 1000;
+                usage.outbox_bytes += if table == Table::Outbox { 1000 } else { 0 };
+                while usage.has_excess_custody() {
+                    (usage.custody_bytes, usage.free_bytes) = (usage.custody_bytes - 1000, usage.free_bytes + 1000);
+                }
+            }
+            assert_eq!((usage.custody_bytes, usage.free_bytes), (0, fill_tables(&[table]).free_bytes), "{table:?}");
         }
     }
 

@@ -5,7 +5,7 @@ use pallas_wire::client_message::{SiteSpace, SiteState};
 use pallas_wire::ids::Epoch;
 use pallas_wire::query::Selection;
 
-use super::ClientError;
+use super::{ClientError, RelayStatus};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct DeviceStatus {
@@ -36,6 +36,7 @@ pub struct DeviceStatus {
     pub is_last_write_too_large: bool,
     pub is_voter: bool,
     pub is_charging: bool,
+    pub relay: RelayStatus,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

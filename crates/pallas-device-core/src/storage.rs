@@ -40,10 +40,12 @@ pub enum Table {
     LiveRecords,
     /// The chunks of attachments that the device uploads, and its background uploads.
     Content,
+    /// Encrypted copies of the pending writes of other devices.
+    Custody,
 }
 
 impl Table {
-    pub const ALL: [Self; 13] = [
+    pub const ALL: [Self; 14] = [
         Self::Register,
         Self::Tail,
         Self::Fragments,
@@ -57,6 +59,7 @@ impl Table {
         Self::TailIndex,
         Self::LiveRecords,
         Self::Content,
+        Self::Custody,
     ];
 
     /// Returns whether no other node has this table's data, so that the store keeps two copies of it.
@@ -165,6 +168,11 @@ pub trait Storage {
 
     /// Returns whether the outbox exceeds its share, so that the release of its writes frees space for other tables.
     fn has_excess_outbox(&self) -> bool {
+        false
+    }
+
+    /// Returns whether [`Table::Custody`] must shrink, because other tables may soon need its space.
+    fn has_excess_custody(&self) -> bool {
         false
     }
 

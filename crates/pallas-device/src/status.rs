@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use pallas_device_core::DeviceStatus;
+use pallas_device_core::{DeviceStatus, RelayStatus};
 use pallas_wire::client_message::{RestoreProgress, SiteState};
 use serde::{Deserialize, Serialize};
 
@@ -57,6 +57,8 @@ pub struct Status {
     pub network: NetworkStatus,
     #[serde(default)]
     pub power: PowerNeeds,
+    #[serde(default)]
+    pub relay: RelayStatus,
 }
 
 /// What the device needs from its host now.
@@ -124,6 +126,7 @@ impl Status {
         self.is_waiting_for_space = machine.is_waiting_for_space;
         self.is_last_write_too_large = machine.is_last_write_too_large;
         self.is_voter = machine.is_voter;
+        self.relay = machine.relay;
     }
 
     /// Returns whether `other` differs in more than counters, so that an app would show it differently.
@@ -140,7 +143,7 @@ impl Status {
             (
                 status.state,
                 status.epoch,
-                status.pending_writes,
+                (status.pending_writes, status.relay.copied_writes),
                 status.has_quorum,
                 status.restore,
                 status.is_suspended,

@@ -1,6 +1,6 @@
 //! The device object, its status, and the hooks for the host app.
 
-use pallas_device::{ConnectionState, PowerNeeds, RestoreProgress};
+use pallas_device::{ConnectionState, PowerNeeds, RelayStatus, RestoreProgress};
 
 use crate::error::{PallasError, Result};
 use crate::feed::Feed;
@@ -25,6 +25,14 @@ struct PowerNeeds {
     needs_wake_lock: bool,
     needs_multicast_lock: bool,
     next_run_in_ms: u64,
+}
+
+#[uniffi::remote(Record)]
+struct RelayStatus {
+    has_enrolment_proof: bool,
+    peer_count: u64,
+    copied_writes: u64,
+    carried_writes: u64,
 }
 
 #[derive(uniffi::Record)]
@@ -55,6 +63,8 @@ pub struct Status {
     power: PowerNeeds,
     /// The collections that the role may write, or null for all. Other writes will be refused.
     writable_collections: Option<Vec<String>>,
+    /// The copies of pending writes that this device and others hold for each other.
+    relay: RelayStatus,
 }
 
 impl From<pallas_device::Status> for Status {
@@ -82,6 +92,7 @@ impl From<pallas_device::Status> for Status {
             storage_error: status.storage.error,
             network_error: status.network.error,
             power: status.power,
+            relay: status.relay,
         }
     }
 }

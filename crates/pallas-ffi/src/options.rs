@@ -23,6 +23,9 @@ pub struct DeviceOptions {
     /// `IP:PORT` addresses at which a server may appear.
     #[uniffi(default = [])]
     probe_addresses: Vec<String>,
+    /// `IP:PORT` addresses of other devices, which keep copies of unsaved writes. Their port is usually 7422.
+    #[uniffi(default = [])]
+    peer_addresses: Vec<String>,
 }
 
 impl TryFrom<DeviceOptions> for pallas_device::DeviceOptions {
@@ -34,8 +37,8 @@ impl TryFrom<DeviceOptions> for pallas_device::DeviceOptions {
         options.storage_cap_bytes = source.storage_cap_bytes.unwrap_or(options.storage_cap_bytes);
         options.encryption_key = source.encryption_key.as_deref().map(parse_key).transpose()?;
         options.network.multicast = source.multicast;
-        options.network.probe_addresses =
-            source.probe_addresses.iter().map(|text| parse_address(text)).collect::<Result<_>>()?;
+        options.network.probe_addresses = parse_addresses("probe", &source.probe_addresses)?;
+        options.network.peers.addresses = parse_addresses("peer", &source.peer_addresses)?;
         Ok(options)
     }
 }
@@ -45,6 +48,7 @@ fn parse_key(bytes: &[u8]) -> Result<DataKey> {
     key.map_err(|_| PallasError::Open(format!("encryption_key has {} bytes; supply 32 random bytes", bytes.len())))
 }
 
-fn parse_address(text: &str) -> Result<SocketAddr> {
-    text.parse().map_err(|_| PallasError::Open(format!("probe address {text:?} is invalid; use IP:PORT")))
+fn parse_addresses(kind: &str, texts: &[String]) -> Result<Vec<SocketAddr>> {
+    let report_error = |text| PallasError::Open(format!("{kind} address {text:?} is invalid; use IP:PORT"));
+    texts.iter().map(|text| text.parse().map_err(|_| report_error(text))).collect()
 }

@@ -120,6 +120,11 @@ impl Device {
         })
     }
 
+    /// Returns how many other devices have stored a copy of this device's pending write, which they can deliver.
+    pub async fn count_copies(&self, write_id: WriteId) -> Result<u32> {
+        Ok(self.0.count_copies(write_id).await?)
+    }
+
     /// Waits until the write is saved. Returns nothing if it is still pending after `timeout_ms`.
     #[uniffi::method(default(timeout_ms = 30000))]
     pub async fn wait_saved(&self, write_id: WriteId, timeout_ms: u32) -> Result<Option<Receipt>> {

@@ -18,7 +18,7 @@ fn attach_socket(link: &Link, node: NodeId) -> Result<UdpSocket> {
     socket.set_read_timeout(Some(Duration::from_secs(1)))?;
     rustix::net::sockopt::set_socket_recv_buffer_size(&socket, 4 << 20)?;
     let listen = socket.local_addr()?;
-    link.attach_node(node, NodeAddresses { listen, beacon: Some(listen) });
+    link.attach_node(node, NodeAddresses { listen, beacon: Some(listen), peer: None });
     Ok(socket)
 }
 

@@ -69,13 +69,13 @@ async fn main() -> Result<()> {
         let beacon = Some(ports.allocate_address(Ipv4Addr::LOCALHOST.into())?);
         let listen = start_responder(&issue_credential(Role::Device)?, beacon)?;
         link.add_device();
-        link.attach_node(NodeId::Device(index), NodeAddresses { listen, beacon });
+        link.attach_node(NodeId::Device(index), NodeAddresses { listen, beacon, peer: None });
     }
 
     let beacon_targets = vec![(Ipv4Addr::LOCALHOST, link.beacon_port).into()];
     let options = ServerNetworkOptions { listen: ANY_LOOPBACK_PORT, multicast: false, beacon_targets };
     let (server, events) = pallas_net::start_server(&issue_credential(Role::Server)?, options)?;
-    link.attach_node(NodeId::Server(0), NodeAddresses { listen: server.local_address(), beacon: None });
+    link.attach_node(NodeId::Server(0), NodeAddresses { listen: server.local_address(), beacon: None, peer: None });
     let mut benchmark = Benchmark { arguments, link, server, events, connections: Vec::new() };
     benchmark.measure_handshakes().await?;
     benchmark.measure_transfer().await?;
@@ -89,7 +89,7 @@ fn start_responder(credential: &Credential, beacon_listen: Option<SocketAddr>) -
         listen: ANY_LOOPBACK_PORT,
         multicast: false,
         beacon_listen,
-        probe_addresses: Vec::new(),
+        ..DeviceNetworkOptions::default()
     };
     let (endpoint, discovery, mut events) = pallas_net::start_device(credential, options)?;
     let address = endpoint.local_address();

@@ -9,7 +9,7 @@ use futures_util::future::OptionFuture;
 use pallas_wire::airtime::LinkAdvice;
 use pallas_wire::transport::DiscoveryMode;
 use tokio::net::UdpSocket;
-use tokio::sync::{Notify, mpsc, watch};
+use tokio::sync::{Notify, broadcast, mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
@@ -23,7 +23,10 @@ use crate::discovery_packet::{Packet, PacketKind};
 use crate::incompatible_servers::IncompatibleServers;
 use crate::transport::dial_slots::{DialFields, HandshakeGate};
 use crate::transport::{ConnectionTable, quic};
-use crate::{BEACON_PORT, Credential, DEFAULT_SERVER_PORT, Endpoint, Event, NetworkError, PROTOCOL_VERSIONS, Refusal};
+use crate::{
+    BEACON_PORT, Credential, DEFAULT_SERVER_PORT, Endpoint, Event, NetworkError, PROTOCOL_VERSIONS, PeerOptions,
+    Refusal,
+};
 
 const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(400);
 /// A connected server may have lost its quorum only to an overload, which frequent probes would sustain.
@@ -48,6 +51,8 @@ const MIN_CONNECTION_TEST_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_RECENT_ADDRESSES: usize = 6;
 /// A longer datagram is truncated, which loses only fields that this version does not know.
 const BEACON_BUFFER_BYTES: usize = 64;
+/// Older beacons of other devices are dropped; their senders repeat them.
+const PEER_BEACON_CAPACITY: usize = 64;
 
 #[derive(Clone, Debug)]
 pub struct DeviceNetworkOptions {
@@ -59,6 +64,7 @@ pub struct DeviceNetworkOptions {
     pub beacon_listen: Option<SocketAddr>,
     /// Configured and last known addresses at which a server may appear.
     pub probe_addresses: Vec<SocketAddr>,
+    pub peers: PeerOptions,
 }
 
 impl DeviceNetworkOptions {
@@ -75,6 +81,7 @@ impl Default for DeviceNetworkOptions {
             multicast: true,
             beacon_listen: None,
             probe_addresses: vec![],
+            peers: PeerOptions::default(),
         }
     }
 }
@@ -86,9 +93,17 @@ pub struct Discovery {
     network_change: Arc<Notify>,
     socket: Arc<dyn ReplaceableSocket>,
     incompatible_servers: Arc<IncompatibleServers>,
+    dials: Arc<Notify>,
+    /// The broadcasts of other devices, which arrive on the socket for the servers' beacons.
+    pub(crate) peer_beacons: broadcast::Sender<(SocketAddr, Packet)>,
 }
 
 impl Discovery {
+    /// Returns once the device has found a server to dial since the last call returned.
+    pub async fn wait_for_dial(&self) {
+        self.dials.notified().await;
+    }
+
     /// Returns the addresses of the site's running servers whose protocol version is too old for a connection.
     pub fn list_incompatible_servers(&self) -> Vec<SocketAddr> {
         self.incompatible_servers.list_addresses(Instant::now())
@@ -135,6 +150,8 @@ pub fn start_device_on_socket(
         network_change: Arc::default(),
         socket: socket.clone(),
         incompatible_servers: Arc::default(),
+        dials: Arc::default(),
+        peer_beacons: broadcast::Sender::new(PEER_BEACON_CAPACITY),
     };
     let quic = bound.quic.clone();
     let dialer = Dialer {
@@ -147,7 +164,7 @@ pub fn start_device_on_socket(
         connections: BTreeMap::new(),
         grants: BTreeMap::new(),
         last_beacon: None,
-        incompatible_servers: discovery.incompatible_servers.clone(),
+        discovery: discovery.clone(),
         silent_address: None,
         rebind_time: Instant::now(),
         wake_time: Instant::now(),
@@ -163,7 +180,7 @@ pub fn start_device_on_socket(
         next_probe_time: Instant::now(),
         options,
     };
-    let task = tokio::spawn(dialer.run(discovery.clone()));
+    let task = tokio::spawn(dialer.run());
     Ok((Endpoint::new(quic, table, task.abort_handle()), discovery, events))
 }
 
@@ -185,7 +202,7 @@ enum Progress {
 }
 
 struct Dialer {
-    incompatible_servers: Arc<IncompatibleServers>,
+    discovery: Discovery,
     options: DeviceNetworkOptions,
     bound: BoundEndpoint,
     socket: Arc<dyn ReplaceableSocket>,
@@ -218,15 +235,15 @@ struct Dialer {
 }
 
 impl Dialer {
-    async fn run(mut self, discovery: Discovery) {
-        let mut modes = discovery.mode.subscribe();
+    async fn run(mut self) {
+        let mut modes = self.discovery.mode.subscribe();
         self.enter_mode(*modes.borrow_and_update());
         let mut silence_check_time = Instant::now();
         loop {
             let is_probing = self.mode != DiscoveryMode::Settled;
             tokio::select! {
                 Ok(()) = modes.changed() => self.enter_mode(*modes.borrow_and_update()),
-                () = discovery.network_change.notified() => self.handle_network_change(),
+                () = self.discovery.network_change.notified() => self.handle_network_change(),
                 () = tokio::time::sleep_until(self.next_probe_time), if is_probing => self.send_probes(),
                 () = tokio::time::sleep_until(silence_check_time), if self.mode == DiscoveryMode::Voter => {
                     silence_check_time = self.probe_if_silent();
@@ -360,6 +377,9 @@ impl Dialer {
     }
 
     fn handle_broadcast(&mut self, source: SocketAddr, packet: &Packet) {
+        if packet.kind == PacketKind::PeerBeacon {
+            return drop(self.discovery.peer_beacons.send((source, packet.clone())));
+        }
         if packet.kind == PacketKind::ProbeRequest && packet.site_id == self.probe.site_id {
             return self.send_probe((source.ip(), packet.instance_id as u16).into());
         }
@@ -391,7 +411,7 @@ impl Dialer {
             return;
         }
         let address = canonicalize_address(source);
-        self.incompatible_servers.record_beacon(Instant::now(), address, &packet.versions);
+        self.discovery.incompatible_servers.record_beacon(Instant::now(), address, &packet.versions);
         let is_silent = self.silent_address.take_if(|silent| *silent == address).is_some();
         let action = match self.schedule.handle_beacon(Instant::now(), address, packet.instance_id) {
             BeaconAction::Ignore if is_silent => BeaconAction::SendKeepAlive,
@@ -422,6 +442,7 @@ impl Dialer {
     }
 
     fn start_handshake(&mut self, address: SocketAddr, delay: Duration, needs_grant: bool, timeout: Duration) {
+        self.discovery.dials.notify_one();
         let (quic, table) = (self.bound.quic.clone(), self.table.clone());
         let mut config = self.client_config.clone();
         if timeout > FIRST_CONNECT_TIMEOUT {
@@ -512,7 +533,7 @@ async fn test_connection(connection: quinn::Connection) {
 }
 
 /// A dual-stack socket reports IPv4 peers as mapped IPv6 addresses.
-fn canonicalize_address(mut address: SocketAddr) -> SocketAddr {
+pub(crate) fn canonicalize_address(mut address: SocketAddr) -> SocketAddr {
     address.set_ip(address.ip().to_canonical());
     address
 }
@@ -528,5 +549,5 @@ async fn receive_packet(socket: Option<&UdpSocket>) -> Option<(SocketAddr, Packe
 }
 
 async fn resolve_server(browser: Option<&Browser>) -> Option<Vec<SocketAddr>> {
-    browser?.resolve_server().await
+    browser?.resolve_node().await
 }

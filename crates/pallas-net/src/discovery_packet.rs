@@ -24,6 +24,8 @@ pub enum PacketKind {
     DialRequest = 5,
     VoterDialRequest = 6,
     DialGrant = 7,
+    /// From the socket on which a device without a server accepts other devices. From release 0.5.
+    PeerBeacon = 8,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

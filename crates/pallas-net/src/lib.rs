@@ -13,6 +13,7 @@ pub mod files;
 pub mod fleet;
 mod incompatible_servers;
 pub mod issued;
+mod peers;
 pub mod rate_limit;
 mod server;
 mod transport;
@@ -25,6 +26,7 @@ pub use data_directory::{DataDirectory, DataDirectoryError};
 pub use device::{DeviceNetworkOptions, Discovery, start_device, start_device_on_socket};
 pub use discovery::device_socket::{ReplaceableSocket, SocketError};
 pub use discovery::{BEACON_PORT, DEFAULT_SERVER_PORT};
+pub use peers::{DEFAULT_PEER_PORT, PeerEndpoint, PeerEvent, PeerOptions};
 pub use server::{start_server, start_server_on_socket};
 pub use transport::{Endpoint, Event, NetworkError, NetworkStatistics, Refusal, StatusQuery};
 

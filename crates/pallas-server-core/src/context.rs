@@ -9,7 +9,7 @@ use pallas_wire::acceptor_message::{AcceptorRequest, DeviceReport};
 use pallas_wire::access_point::AccessPoint;
 use pallas_wire::airtime::ByteCost;
 use pallas_wire::compatibility::Release;
-use pallas_wire::identity::Peer;
+use pallas_wire::identity::{Certificate, Peer};
 use pallas_wire::ids::{CandidateId, ConnectionId, Epoch, Member};
 use pallas_wire::message::{ServerBody, ServerMessage};
 use pallas_wire::quorum::Ensemble;
@@ -90,6 +90,8 @@ impl Session {
 pub(crate) struct Context {
     pub now: Instant,
     pub config: ServerConfig,
+    /// The certificate chain of `config.signing_key`.
+    pub chain: Vec<Certificate>,
     pub candidate: CandidateId,
     pub rng: ChaCha8Rng,
     pub sessions: BTreeMap<ConnectionId, Session>,
@@ -109,6 +111,7 @@ impl Context {
         let mut rng = ChaCha8Rng::from_seed(config.random_seed);
         Self {
             now,
+            chain: Vec::new(),
             candidate: CandidateId(rng.random()),
             presence: Presence::new(config.archive.presence_slot),
             link: Link::default(),

@@ -209,6 +209,8 @@ pub(crate) enum LookupPurpose {
     Inquiry { connection: ConnectionId, may_have_gaps: bool },
     /// A device has offered writes whose sequences the log has passed.
     Duplicates { source: Source, writes: Vec<crate::service::OfferedWrite> },
+    /// A device carries copies of writes whose sequences the log has passed.
+    Custody(ConnectionId),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -60,11 +60,13 @@ impl SimulatedStorage {
             content_bytes: sum_bytes(&[Table::Content]),
             tail_bytes: sum_bytes(&[Table::Tail]),
             cache_bytes: sum_bytes(&[Table::Cache, Table::Subscribed]),
+            custody_bytes: sum_bytes(&[Table::Custody]),
         };
         let used_bytes = usage.outbox_bytes
             + usage.content_bytes
             + usage.tail_bytes
             + usage.cache_bytes
+            + usage.custody_bytes
             + sum_bytes(&[Table::Fragments, Table::FragmentStamps]);
         SpaceUsage { free_bytes: (self.cap_bytes + usage.recovery_reserve_bytes()).saturating_sub(used_bytes), ..usage }
     }
@@ -228,6 +230,10 @@ impl Storage for SimulatedStorage {
 
     fn has_lost_rows(&self) -> bool {
         self.log.has_lost_rows()
+    }
+
+    fn has_excess_custody(&self) -> bool {
+        self.get_usage().has_excess_custody()
     }
 
     fn recovery_reserve_bytes(&self) -> u64 {

@@ -17,6 +17,7 @@ use crate::erasure::{BranchPosition, InformedWrites, UntaggedPosition};
 use crate::ids::BranchId;
 use crate::push::{EncodedFrame, FollowSet, FrameReceipt};
 use crate::query::{Query, QueryAnswer};
+use crate::relay::{CustodyReply, CustodyRequest};
 use crate::snapshot::{SnapshotReceipt, SnapshotReply};
 use crate::transport::Priority;
 use crate::untagged_producers::UntaggedProducers;
@@ -128,6 +129,8 @@ pub enum ClientRequest {
     RequestFrame,
     /// Answers each [`ClientReply::Snapshot`] with a part. From release 0.5.
     SnapshotReceipt(SnapshotReceipt),
+    /// From release 0.5.
+    Custody(CustodyRequest),
 }
 
 impl ClientRequest {
@@ -138,7 +141,7 @@ impl ClientRequest {
             }
             Self::LegacyOffer { writes, .. } if writes.iter().any(Write::needs_credit_request) => Priority::Bulk,
             Self::Turn { .. } | Self::BlockTurn { .. } | Self::LegacyTurn { .. } => Priority::Granted,
-            Self::ContentTurn { .. } => Priority::Granted,
+            Self::ContentTurn { .. } | Self::Custody(CustodyRequest::Deliver(_)) => Priority::Granted,
             // It ends a turn.
             Self::SnapshotReceipt(_) => Priority::Control,
             _ => Priority::Write,
@@ -240,6 +243,8 @@ pub enum ClientReply {
     Frame(EncodedFrame),
     /// Belongs to the [`Query::Snapshot`] with this read id, unless a [`Self::Read`] refuses that. From release 0.5.
     Snapshot(u64, SnapshotReply),
+    /// From release 0.5.
+    Custody(CustodyReply),
 }
 
 /// How often a device on a congested link may start an *exchange*, in which it sends all its waiting requests together.

@@ -25,6 +25,7 @@ pub mod push;
 pub mod query;
 pub mod quorum;
 pub mod register;
+pub mod relay;
 pub mod simulation;
 pub mod snapshot;
 pub mod status;

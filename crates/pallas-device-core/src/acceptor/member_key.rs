@@ -45,7 +45,7 @@ pub(super) fn load_member_key(config: &AcceptorConfig, storage: &mut dyn Storage
 
 impl Acceptor {
     /// Returns `None` if the member key is that of the credential.
-    pub(super) fn create_member_key_proof(&self) -> Option<Box<MemberKeyProof>> {
+    pub(crate) fn create_member_key_proof(&self) -> Option<Box<MemberKeyProof>> {
         let credential_key = self.config.signing_key.public_key();
         (self.member_key.public_key() != credential_key)
             .then(|| Box::new(MemberKeyProof::sign(&self.member_key, credential_key)))

@@ -4,6 +4,7 @@ mod access;
 mod ages;
 mod app_reads;
 mod background;
+mod custody;
 mod deletions;
 mod erasure;
 mod following;
@@ -280,6 +281,8 @@ impl Client {
                     server.record_shared_position(shared);
                 }
             }
+            // The relay handles it.
+            ClientReply::Custody(_) => {}
             ClientReply::SalvagePending => self.missing_writes.record_pending_salvage(),
             ClientReply::StoreTagShared(store_tag) => self.outbox.replace_store_tag(storage, store_tag)?,
             ClientReply::AskUntaggedProducers(store_tag) => {

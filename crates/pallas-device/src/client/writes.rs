@@ -74,6 +74,11 @@ impl Device {
         }
     }
 
+    /// Returns how many other devices have stored a copy of this device's pending write, which they can deliver to a server.
+    pub async fn count_copies(&self, write_id: WriteId) -> Result<u32, ClientError> {
+        self.call_engine(move |engine| Ok(engine.machine.count_copies(write_id))).await
+    }
+
     /// Waits until the write is saved. Returns `None` if it is still pending after `timeout`.
     pub async fn wait_saved(&self, write_id: WriteId, timeout: Duration) -> Result<Option<Receipt>, ClientError> {
         let mut timer = std::pin::pin!(tokio::time::sleep(timeout));

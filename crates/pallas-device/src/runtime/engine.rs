@@ -6,8 +6,7 @@ use std::rc::Rc;
 use pallas_codec::entry::WriteId;
 use pallas_device_core::acceptor::AcceptorConfig;
 use pallas_device_core::storage::StorageError;
-use pallas_device_core::{ClientError, Device as Machine, Event, Read, ReadId, ReadOutput};
-use pallas_wire::identity::Peer;
+use pallas_device_core::{ClientError, Device as Machine, Event, Read, ReadId, ReadOutput, RelayIdentity};
 use pallas_wire::time::Instant;
 use pallas_wire::write::Receipt;
 use tokio::sync::oneshot;
@@ -25,9 +24,15 @@ pub struct Engine {
 }
 
 impl Engine {
-    pub fn load(files: &Rc<StoreFiles>, config: &AcceptorConfig, identity: &Peer) -> Result<Self, StorageError> {
-        let (store, machine) =
-            files.open_store(|store| Machine::load(config.clone(), identity.clone(), store, &mut rand::rng()))?;
+    pub fn load(
+        files: &Rc<StoreFiles>,
+        config: &AcceptorConfig,
+        identity: &RelayIdentity,
+    ) -> Result<Self, StorageError> {
+        let (store, machine) = files.open_store(|store| {
+            let mut machine = Machine::load(config.clone(), identity.peer.clone(), store, &mut rand::rng())?;
+            machine.enable_relay(identity.clone(), store, &mut rand::rng()).map(|()| machine)
+        })?;
         Ok(Self { machine, store, readers: HashMap::new(), receipt_waiters: HashMap::new() })
     }
 

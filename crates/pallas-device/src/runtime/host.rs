@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use pallas_device_core::Input;
 use pallas_device_core::storage::StorageError;
+use pallas_device_core::{Input, PeerInput};
 use pallas_wire::access_point::AccessPoint;
 use pallas_wire::time::Instant;
 use pallas_wire::transport::DiscoveryMode;
@@ -79,6 +79,7 @@ impl Driver<'_> {
     }
 
     fn close_network(&mut self) -> Result<(), StorageError> {
+        self.handle_input(Input::Peer(PeerInput::NetworkClosed))?;
         self.network.stop().into_iter().try_for_each(|connection| self.handle_input(Input::Disconnected { connection }))
     }
 

@@ -5,6 +5,7 @@ mod block_worker;
 mod engine;
 mod host;
 mod network;
+mod peers;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::rc::Rc;
@@ -13,10 +14,10 @@ use std::time::Duration;
 use pallas_device_core::acceptor::AcceptorConfig;
 use pallas_device_core::power::PowerPolicy;
 use pallas_device_core::storage::StorageError;
-use pallas_device_core::{ClientError, Input, Read, ReadOutput};
+use pallas_device_core::{ClientError, Input, Read, ReadOutput, RelayIdentity};
 use pallas_net::DataDirectory;
 use pallas_wire::access_point::AccessPoint;
-use pallas_wire::identity::{Collections, Peer};
+use pallas_wire::identity::Collections;
 use pallas_wire::time::Instant;
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot, watch};
@@ -26,7 +27,7 @@ pub use self::engine::{Engine, Responder};
 pub use self::host::HostEvent;
 use self::host::RunState;
 pub use self::network::NetworkMonitor;
-use self::network::{Network, is_permission_denied};
+use self::network::{Network, NetworkEvent, is_permission_denied};
 use crate::store::{Store, StoreFiles};
 use crate::{ConnectionState, DeviceOptions, OpenError, Status};
 
@@ -120,7 +121,7 @@ struct Driver<'a> {
     block_worker: BlockWorker,
     files: Rc<StoreFiles>,
     config: AcceptorConfig,
-    identity: Peer,
+    identity: RelayIdentity,
     commands: mpsc::Receiver<Command>,
     completions: Vec<Completion>,
     status: Status,
@@ -153,7 +154,13 @@ impl<'a> Driver<'a> {
             previous_signing_key,
             site: credential.site().clone(),
         };
-        let engine = match Engine::load(&files, &config, credential.peer()) {
+        let identity = RelayIdentity {
+            site: config.site.clone(),
+            peer: credential.peer().clone(),
+            chain: credential.chain().into(),
+            signing_key: config.signing_key.clone(),
+        };
+        let engine = match Engine::load(&files, &config, &identity) {
             // A fault of the disk may be transient, so the device stays up and retries, as it does at run time.
             Err(error @ (StorageError::Full | StorageError::Unreadable(_) | StorageError::Io(_))) => Err(error),
             result => Ok(result?),
@@ -175,7 +182,7 @@ impl<'a> Driver<'a> {
             },
             files,
             config,
-            identity: credential.peer().clone(),
+            identity,
             commands,
             completions: Vec::new(),
             status_sender,
@@ -265,6 +272,7 @@ impl<'a> Driver<'a> {
         self.network
             .set_certified_connection(engine.machine.acceptor().certified_server().map(|server| server.connection));
         self.network.set_discovery_mode(engine.machine.discovery_mode());
+        self.network.deliver_peer_output(engine.machine.is_relay_active(), output.peers);
         engine.store.run_maintenance()
     }
 
@@ -306,7 +314,7 @@ impl<'a> Driver<'a> {
         }
     }
 
-    fn handle_event(&mut self, event: pallas_net::Event) -> Result<(), StorageError> {
+    fn handle_event(&mut self, event: NetworkEvent) -> Result<(), StorageError> {
         if let Ok(engine) = &mut self.engine {
             engine.machine.set_incompatible_servers(self.network.list_incompatible_servers());
         }

@@ -5,10 +5,11 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use pallas_device_core::Input;
+use pallas_device_core::{Input, PeerInput, PeerOutput};
 use pallas_net::files::replace_file;
 use pallas_net::{
-    Credential, DeviceNetworkOptions, Discovery, Endpoint, Event, NetworkError, SocketError, start_device,
+    Credential, DeviceNetworkOptions, Discovery, Endpoint, Event, NetworkError, PeerEndpoint, PeerEvent, SocketError,
+    start_device,
 };
 use pallas_wire::airtime::LinkAdvice;
 use pallas_wire::ids::ConnectionId;
@@ -18,6 +19,7 @@ use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 
+use super::peers::{decode_peer_event, deliver_peer_output};
 use crate::{DeviceOptions, NetworkStatus};
 
 /// Holds the last known addresses of servers, one per line, newest first (rule S1).
@@ -29,6 +31,13 @@ struct ActiveEndpoint {
     discovery: Discovery,
     events: mpsc::Receiver<Event>,
     connections: Vec<ConnectionId>,
+    peers: Option<PeerEndpoint>,
+}
+
+pub enum NetworkEvent {
+    Server(Event),
+    ServerDialed,
+    Peer(PeerEvent),
 }
 
 /// Reads the endpoint's counters from any thread. They change without waking the storage thread.
@@ -98,7 +107,8 @@ impl Network {
             self.monitor.0.lock().previous_totals.error = result.as_ref().err().map(describe_error);
             let (endpoint, discovery, events) = result?;
             self.monitor.replace_endpoint(Some((endpoint.clone(), discovery.clone())));
-            self.active = Some(ActiveEndpoint { endpoint, discovery, events, connections: Vec::new() });
+            let peers = PeerEndpoint::start(&self.credential, &self.options, &discovery);
+            self.active = Some(ActiveEndpoint { endpoint, discovery, events, connections: Vec::new(), peers });
         }
         Ok(())
     }
@@ -109,15 +119,39 @@ impl Network {
         self.active.take().map(|active| active.connections).unwrap_or_default()
     }
 
-    pub async fn receive_event(&mut self) -> Option<Event> {
-        self.active.as_mut()?.events.recv().await
+    pub async fn receive_event(&mut self) -> Option<NetworkEvent> {
+        let ActiveEndpoint { events, discovery, peers, .. } = self.active.as_mut()?;
+        tokio::select! {
+            biased;
+            () = discovery.wait_for_dial() => Some(NetworkEvent::ServerDialed),
+            event = events.recv() => event.map(NetworkEvent::Server),
+            Some(event) = async { peers.as_mut()?.events.recv().await } => Some(NetworkEvent::Peer(event)),
+        }
     }
 
-    pub fn try_receive_event(&mut self) -> Option<Event> {
-        self.active.as_mut()?.events.try_recv().ok()
+    pub fn try_receive_event(&mut self) -> Option<NetworkEvent> {
+        let ActiveEndpoint { events, peers, .. } = self.active.as_mut()?;
+        let event = events.try_recv().ok().map(NetworkEvent::Server);
+        event.or_else(|| peers.as_mut()?.events.try_recv().ok().map(NetworkEvent::Peer))
     }
 
-    pub fn decode_event(&mut self, event: Event) -> Option<Input> {
+    pub fn decode_event(&mut self, event: NetworkEvent) -> Option<Input> {
+        match event {
+            NetworkEvent::Server(event) => self.decode_server_event(event),
+            NetworkEvent::ServerDialed => Some(Input::Peer(PeerInput::ServerDialed)),
+            NetworkEvent::Peer(event) => {
+                Some(Input::Peer(decode_peer_event(self.active.as_ref()?.peers.as_ref()?, event)))
+            }
+        }
+    }
+
+    pub fn deliver_peer_output(&mut self, is_active: bool, output: PeerOutput) {
+        if let Some(endpoint) = self.active.as_mut().and_then(|active| active.peers.as_mut()) {
+            deliver_peer_output(endpoint, is_active, output);
+        }
+    }
+
+    fn decode_server_event(&mut self, event: Event) -> Option<Input> {
         let active = self.active.as_mut()?;
         match event {
             Event::Connected { id, peer, address } => {
@@ -179,6 +213,7 @@ impl Network {
 
     pub fn notify_change(&self) {
         self.active.iter().for_each(|active| active.discovery.notify_network_change());
+        self.active.iter().flat_map(|active| &active.peers).for_each(PeerEndpoint::notify_network_change);
     }
 
     fn remember_address(&mut self, address: SocketAddr) {

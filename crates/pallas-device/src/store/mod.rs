@@ -240,6 +240,10 @@ impl Storage for Store {
         self.get_quota().get_usage().get_excess_outbox_bytes() > 0
     }
 
+    fn has_excess_custody(&self) -> bool {
+        self.get_quota().get_usage().has_excess_custody()
+    }
+
     fn is_limited_by_disk(&self) -> bool {
         self.get_quota().is_limited_by_disk()
     }

@@ -122,6 +122,7 @@ impl Quota {
             content_bytes: self.sum_table_bytes(&[Table::Content]),
             tail_bytes: self.sum_table_bytes(&[Table::Tail]),
             cache_bytes: self.sum_table_bytes(&[Table::Cache, Table::Subscribed]),
+            custody_bytes: self.sum_table_bytes(&[Table::Custody]),
         }
     }
 

@@ -26,6 +26,11 @@ pub enum Event {
         request: RequestId,
         reply: WriteReply,
     },
+    /// A response to `GET /v1/writes/{write_id}` has said that this many other devices store the pending write.
+    Copied {
+        request: RequestId,
+        copy_count: u32,
+    },
     Read {
         node: String,
         sent_us: u64,

@@ -67,6 +67,11 @@ impl HostConfig {
                 .args(addresses.beacon.map(|address| format!("--beacon-listen={address}")))
                 .args(self.scenario.devices[launch.group].storage_cap.map(|cap| format!("--storage-cap={}", cap.0))),
         };
+        // Another binary may lack these flags.
+        let has_relay = launch.is_live && !self.scenario.no_relay && self.select_binary(node, launch) == self.binary;
+        if let Some(address) = addresses.peer.filter(|_| has_relay) {
+            command.args([format!("--peer-listen={address}"), format!("--peer={}", self.beacon_target)]);
+        }
         let (name, listen) = (self.format_name(node), addresses.listen.to_string());
         command.args(["--no-multicast", "--listen", &listen, "--http", &listen]);
         command.arg("--credential").arg(self.directories.get_credential_path(&name));

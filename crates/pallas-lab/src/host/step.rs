@@ -74,6 +74,8 @@ pub struct NodeAddresses {
     pub listen: SocketAddr,
     /// Where a device receives beacons.
     pub beacon: Option<SocketAddr>,
+    /// Where a device accepts other devices.
+    pub peer: Option<SocketAddr>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

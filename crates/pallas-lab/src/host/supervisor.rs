@@ -129,8 +129,10 @@ impl Supervisor {
         }
         let mut allocate_address = || self.ports.allocate_address(self.config.ip);
         let listen = allocate_address()?;
-        let beacon = matches!(node, NodeId::Device(_)).then(allocate_address).transpose()?;
-        Ok(*self.addresses.entry(node).or_insert(NodeAddresses { listen, beacon }))
+        let is_device = matches!(node, NodeId::Device(_));
+        let beacon = is_device.then(&mut allocate_address).transpose()?;
+        let peer = is_device.then(allocate_address).transpose()?;
+        Ok(*self.addresses.entry(node).or_insert(NodeAddresses { listen, beacon, peer }))
     }
 
     fn signal_node(&self, node: NodeId, send_signal: fn(&Child) -> Result<()>) -> Result<()> {

@@ -17,10 +17,12 @@ const RECEIVE_BUFFER_BYTES: usize = 32 << 20;
 /// What a socket of the relay stands for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum SocketRole {
-    /// Receives the servers' beacons.
+    /// Receives the beacons that are to be broadcast.
     Beacon,
     /// The address of a node as all other nodes see it.
     Proxy(NodeId),
+    /// The same for the socket on which the device with this number accepts other devices.
+    PeerProxy(usize),
 }
 
 struct RelaySocket {

@@ -6,7 +6,7 @@ fn attach_socket(link: &Link, node: NodeId) -> UdpSocket {
     let socket = UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
     socket.set_read_timeout(Some(Duration::from_secs(30))).unwrap();
     let listen = socket.local_addr().unwrap();
-    link.attach_node(node, NodeAddresses { listen, beacon: Some(listen) });
+    link.attach_node(node, NodeAddresses { listen, beacon: Some(listen), peer: None });
     socket
 }
 
@@ -37,6 +37,26 @@ fn device_reaches_server_through_the_source_of_its_beacon() {
     assert_eq!(receive_packet(&device, b"pong"), server_proxy);
     assert!(start.elapsed() >= Duration::from_millis(30));
     assert_eq!(link.get_counters().sum_bytes(), 6 + 4 + 4 + 3 * 28);
+}
+
+#[test]
+fn a_packet_between_devices_crosses_the_cell_twice() {
+    let link = Link::start(Ipv4Addr::LOCALHOST.into(), 1).unwrap();
+    link.set_config(LinkConfig::default());
+    let [first, second] = [0, 1].map(|number| {
+        link.add_device();
+        let socket = attach_socket(&link, NodeId::Device(number));
+        let listen = socket.local_addr().unwrap();
+        link.attach_node(NodeId::Device(number), NodeAddresses { listen, beacon: Some(listen), peer: Some(listen) });
+        socket
+    });
+
+    first.send_to(b"beacon", (Ipv4Addr::LOCALHOST, link.beacon_port)).unwrap();
+    second.send_to(b"ping", receive_packet(&second, b"beacon")).unwrap();
+    receive_packet(&first, b"ping");
+
+    let counters = link.get_counters();
+    assert_eq!([counters.uplink_bytes, counters.downlink_bytes], [6 + 4 + 2 * 28; 2]);
 }
 
 #[cfg(target_os = "linux")]

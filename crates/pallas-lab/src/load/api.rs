@@ -93,6 +93,13 @@ pub async fn fetch_page<T>(
     site.parse_response(&device.node, &response, |_, body| parse(body))
 }
 
+/// Returns the body of a response with the status 200, and records nothing.
+pub async fn fetch_optional<T: serde::de::DeserializeOwned>(site: &Site, device: &Device, path: String) -> Option<T> {
+    let response = site.send_request(&device.node, &Request::new_get(path, REQUEST_TIMEOUT)).await.ok()?;
+    let response = Some(response).filter(|response| response.status == reqwest::StatusCode::OK)?;
+    site.parse_response(&device.node, &response, |_, body| serde_json::from_slice(body))
+}
+
 /// Sends the request for a page of records, which is `query`, and records the page if there is one.
 pub(super) async fn list_records(site: &Site, device: &Device, path: String, query: ListQuery) -> Option<RecordPage> {
     let sent_us = site.recorder.get_time_us();

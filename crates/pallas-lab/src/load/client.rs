@@ -9,6 +9,7 @@ use tokio::sync::Notify;
 
 use super::Load;
 use super::api::{create_background_upload_request, create_upload_request, create_wait_request, create_write_request};
+use super::copies::CopyTracker;
 use super::latency::Measurement;
 use super::photos::Photo;
 use crate::checker::{Consistency, Event, RequestId, WriteReply};
@@ -21,6 +22,7 @@ const READ_BACK_INTERVAL: u64 = 20;
 
 pub struct Client {
     pub device: Arc<Device>,
+    pub copies: CopyTracker,
     state: Mutex<ClientState>,
     write_queued: Notify,
     write_accepted: Notify,
@@ -48,7 +50,13 @@ struct ScheduledWrite {
 
 impl Client {
     pub(super) fn new(device: Arc<Device>) -> Self {
-        Self { device, state: Mutex::default(), write_queued: Notify::new(), write_accepted: Notify::new() }
+        Self {
+            device,
+            copies: CopyTracker::default(),
+            state: Mutex::default(),
+            write_queued: Notify::new(),
+            write_accepted: Notify::new(),
+        }
     }
 
     /// Queues `line`, or else the upload of the `photo` that it stands for.
@@ -120,6 +128,7 @@ impl Client {
             if write.index % READ_BACK_INTERVAL == READ_BACK_INTERVAL - 1 {
                 load.spawn_read(self.device.clone(), write.key.clone(), Consistency::Available, None);
             }
+            self.copies.add_write(&load, request, write_id.clone(), write.measurement.as_ref());
             self.state.lock().accepted.push_back((write, request, write_id));
             self.write_accepted.notify_one();
         }
@@ -152,8 +161,13 @@ impl Client {
                     reply => break reply,
                 }
             };
+            self.copies.remove_write(&load, &write_id, matches!(reply, Some(WriteReply::Saved { .. })));
             self.settle_write(&load, write, request, reply);
         }
+    }
+
+    pub(super) async fn track_copies(self: Arc<Self>, load: Arc<Load>) {
+        self.copies.poll_copy_counts(&load, &self.device).await;
     }
 
     /// Ends the tracking of a write. Without a `reply` its result is unknown, and it is not sent again.

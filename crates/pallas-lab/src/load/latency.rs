@@ -21,6 +21,8 @@ pub enum RequestClass {
     /// The way of one saved change to one subscription.
     SubscriptionChange,
     StreamChange,
+    /// The time until a write has two copies on other devices, or is saved.
+    Copy,
 }
 
 impl RequestClass {
@@ -79,6 +81,7 @@ pub struct AppLatencies {
     pub download_ms: Percentiles,
     pub subscription_lag_ms: Percentiles,
     pub stream_lag_ms: Percentiles,
+    pub time_to_copied_ms: Percentiles,
 }
 
 #[derive(Debug, Serialize)]
@@ -123,6 +126,12 @@ impl Latencies {
         Measurement { phase_index, class, group_index, scheduled }
     }
 
+    /// Begins a request of `class` that has the phase, the group and the start of `other`.
+    pub fn begin_related_request(&mut self, class: RequestClass, other: &Measurement) -> Measurement {
+        self.phases[other.phase_index].histograms.entry((class, other.group_index)).or_default().infinite_count += 1;
+        Measurement { class, ..*other }
+    }
+
     pub fn finish_request(&mut self, Measurement { phase_index, class, group_index, scheduled }: Measurement) {
         let histogram = self.phases[phase_index].histograms.entry((class, group_index)).or_default();
         histogram.infinite_count -= 1;
@@ -164,6 +173,7 @@ impl Phase {
                 download_ms: get_total(|class| class == RequestClass::Download),
                 subscription_lag_ms: get_total(|class| class == RequestClass::SubscriptionChange),
                 stream_lag_ms: get_total(|class| class == RequestClass::StreamChange),
+                time_to_copied_ms: get_total(|class| class == RequestClass::Copy),
             },
             longest_pause_ms: self.longest_pause.as_millis(),
             time_to_saved_ms_by_size: sizes

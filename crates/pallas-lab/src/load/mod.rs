@@ -3,6 +3,7 @@
 pub mod api;
 mod arrivals;
 mod client;
+mod copies;
 mod followers;
 mod latency;
 mod photos;
@@ -126,6 +127,7 @@ impl Load {
             let client = Arc::new(Client::new(self.site.get_device(clients.len())));
             self.site.spawn_task(client.clone().send_writes(self.clone()));
             self.site.spawn_task(client.clone().await_saves(self.clone()));
+            self.site.spawn_task(client.clone().track_copies(self.clone()));
             clients.push(client);
         }
         clients[number].clone()

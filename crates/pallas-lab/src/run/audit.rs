@@ -13,7 +13,7 @@ use super::attachments::download_attachments;
 use super::device_choice::choose_connected_device;
 use super::live::LiveRun;
 use super::rebuild::read_confirmed_keys;
-use crate::checker::{DeviceState, Event, LogPage};
+use crate::checker::{DeviceState, Event, LogPage, WriteReply};
 use crate::load::api;
 use crate::polling::POLL_PERIOD;
 use crate::scenario::{DeviceAction, Interval, ServerAction};
@@ -50,6 +50,8 @@ impl LiveRun {
         undo.await.context("a shard of the site is down; restart every shard before the run ends")??;
         let server = self.wait_for_recovery().await?;
         self.site.link.bypass_medium();
+        // The checker decides whether a write that does not arrive has lost all its copies.
+        let _ = tokio::time::timeout(STALL_TIMEOUT, self.wait_for_carriers(&server)).await;
         if let Err(error) = self.audit_followers(STALL_TIMEOUT).await {
             self.site.record_failure(format!("{error:#}"));
         }
@@ -80,6 +82,21 @@ impl LiveRun {
                 leader.map(|server| (&server.node.name, server.get_state())),
             );
             tokio::time::sleep(DRAIN_POLL_PERIOD).await;
+        }
+    }
+
+    /// Waits until the log has the copied writes that their authors have not seen saved.
+    async fn wait_for_carriers(&self, server: &Server) {
+        let clients = self.load.filter_clients(|_| true);
+        for write_id in clients.iter().flat_map(|client| client.copies.list_last_copied_ids()) {
+            loop {
+                let (device, path) =
+                    (choose_connected_device(&self.site, server).await, format!("/v1/writes/{write_id}"));
+                if let Some(WriteReply::Saved { .. }) = api::fetch_optional(&self.site, &device, path).await {
+                    break;
+                }
+                tokio::time::sleep(DRAIN_POLL_PERIOD).await;
+            }
         }
     }
 

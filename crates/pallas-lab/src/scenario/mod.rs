@@ -44,6 +44,9 @@ pub struct Scenario {
     pub duration: Interval,
     /// The time after the last event in which the site must settle. `duration` applies in any case.
     pub settle_timeout: Option<Interval>,
+    /// Keeps the devices from connecting to each other, which shows what that costs.
+    #[serde(default)]
+    pub no_relay: bool,
     #[serde(default)]
     pub workload: Workload,
     #[serde(default)]

@@ -114,6 +114,11 @@ impl DeviceSocket {
         Ok(Arc::new(Self { listen_address, state: Mutex::new(state) }))
     }
 
+    /// Until the next [`ReplaceableSocket::rebind`], the socket discards what is sent, and receives nothing.
+    pub fn close(&self) {
+        self.state.lock().socket = None;
+    }
+
     fn is_rebind_due(&self) -> bool {
         self.state.lock().bind_time.elapsed() >= REBIND_INTERVAL
     }

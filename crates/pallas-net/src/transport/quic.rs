@@ -11,6 +11,7 @@ use ring::hmac;
 
 use super::congestion::LossTolerantCubicFactory;
 use super::connection::{MAX_QUEUED_BYTES, MAX_STREAMS};
+pub use super::tls::get_peer;
 use super::{liveness, status_query, tls};
 use crate::Credential;
 
@@ -69,6 +70,14 @@ pub fn build_client_config(
     let mut config = quinn::ClientConfig::new(Arc::new(crypto));
     config.transport_config(build_transport_config(is_ipv4, INITIAL_RTT, UPLINK_ACK_DELAY));
     config
+}
+
+/// Returns both sides of a connection between two devices, with quinn's default transport parameters.
+pub fn build_peer_configs(credential: &Credential) -> (quinn::ClientConfig, quinn::ServerConfig) {
+    let (client, server) = tls::build_peer_configs(credential);
+    let crypto = QuicClientConfig::try_from(client).ok().zip(QuicServerConfig::try_from(server).ok());
+    let (client, server) = crypto.expect("the provider has QUIC's initial cipher suite");
+    (quinn::ClientConfig::new(Arc::new(client)), quinn::ServerConfig::with_crypto(Arc::new(server)))
 }
 
 /// Returns `config` for a repeated handshake, which resends its first packet only once within `timeout`.

@@ -19,7 +19,7 @@ use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use rustls::sign::{CertifiedKey, SingleCertAndKey};
 use rustls::{CertificateError, DigitallySignedStruct, DistinguishedName, Error, PeerIncompatible, SignatureScheme};
 
-use crate::Credential;
+use crate::{Credential, PROTOCOL_VERSIONS};
 
 const CHAIN_FORMAT: Format = Format::new("certificate chain", 1);
 
@@ -52,6 +52,19 @@ pub fn build_client_config(credential: &Credential, versions: RangeInclusive<u16
     config.resumption = rustls::client::Resumption::disabled();
     config.enable_sni = false;
     config
+}
+
+/// Returns both sides of a connection between two devices. No server has their protocol.
+pub fn build_peer_configs(credential: &Credential) -> (rustls::ClientConfig, rustls::ServerConfig) {
+    let mut client = build_client_config(credential, PROTOCOL_VERSIONS);
+    let mut server = build_server_config(credential, PROTOCOL_VERSIONS);
+    let verifier = ChainVerifier { site: credential.site().clone(), role: Role::Device };
+    client.dangerous().set_certificate_verifier(Arc::new(verifier));
+    let releases = Release::iter_newest_first().filter(|&release| release >= Release::V0_5);
+    let protocols = releases.map(|release| format!("pallas-peer/1{}", format_alpn_suffix(release)).into_bytes());
+    client.alpn_protocols = protocols.collect();
+    server.alpn_protocols = client.alpn_protocols.clone();
+    (client, server)
 }
 
 /// Returns the identity that the other side of `connection` proved in the handshake, and the negotiated release.

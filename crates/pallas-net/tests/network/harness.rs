@@ -51,8 +51,8 @@ impl Node {
         let options = DeviceNetworkOptions {
             listen: ANY_LOOPBACK_PORT,
             multicast: false,
-            beacon_listen: None,
             probe_addresses: probe_addresses.to_vec(),
+            ..DeviceNetworkOptions::default()
         };
         let (endpoint, discovery, events) = pallas_net::start_device(credential, options).unwrap();
         (Self { endpoint, events }, discovery)

@@ -42,7 +42,7 @@ use crate::StoreEvent;
 use crate::archive::ProgressMeter;
 use crate::context::Context;
 use crate::membership::roster::Roster;
-use crate::service::Service;
+use crate::service::{CustodyContext, Service};
 use crate::succession::election::ElectionResult;
 use crate::tail::{RecoveredTail, Replicator, TailRecovery};
 
@@ -335,6 +335,11 @@ impl Leadership {
             (ClientRequest::TaggedKnownErasures { write_id, known }, Phase::Serving(service), _) => {
                 service.record_known_erasures(connection, write_id, Some(get_knowledge(known)));
             }
+            (ClientRequest::Custody(request), Phase::Serving(service), _) if !is_revoked => {
+                let site = CustodyContext::new(&self.roster, self.proposer.value(), &self.reconfiguration.revocations);
+                let find_shared_position = |branch| self.proposer.find_shared_position(branch);
+                service.handle_custody_request(context, &site, connection, request, find_shared_position);
+            }
             (request, Phase::Serving(service), Some(replicator)) if !is_revoked => {
                 let find_shared_position = |branch| self.proposer.find_shared_position(branch);
                 service.handle_request(context, &self.roster, replicator, connection, request, find_shared_position);
@@ -443,6 +448,8 @@ impl Leadership {
         self.advance_restore(context);
         self.advance_tail_copy(context);
         if let (Phase::Serving(service), Some(replicator)) = (&mut self.phase, &mut self.replicator) {
+            let site = CustodyContext::new(&self.roster, self.proposer.value(), &self.reconfiguration.revocations);
+            service.advance_custody(context, &site);
             service.run_due_work(context, &self.roster, replicator);
             service.push.run_due_work(context, &self.roster, self.notices.current());
         }

@@ -19,6 +19,11 @@ impl Server {
         self.name = Some(name.into());
     }
 
+    /// Lets the server sign the proofs with which devices connect to each other (rule P2).
+    pub fn set_chain(&mut self, chain: Vec<pallas_wire::identity::Certificate>) {
+        self.context.chain = chain;
+    }
+
     /// The status shows the order's key once the register holds it. Without an epoch, only a server that lacks a key
     /// accepts an order, and commits it when it serves.
     pub fn apply_rekey_order(&mut self, order: RekeyOrder) -> Result<(), AdministrationError> {

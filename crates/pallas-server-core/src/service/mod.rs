@@ -11,6 +11,7 @@ mod bundler;
 mod congestion;
 mod content_turns;
 mod credit;
+mod custody;
 mod enrolment;
 mod erasure_gate;
 mod growth;
@@ -55,6 +56,8 @@ use self::allowance::{Allowance, Demand};
 use self::congestion::CongestionControl;
 use self::content_turns::ContentTurns;
 pub(crate) use self::credit::INITIAL_CREDIT_BYTES;
+use self::custody::Custody;
+pub(crate) use self::custody::CustodyContext;
 use self::enrolment::Enrolments;
 use self::erasure_gate::Knowledge;
 pub use self::offer_queue::OfferedWrite;
@@ -107,6 +110,7 @@ pub(crate) struct Service {
     congestion: CongestionControl,
     turns: UploadTurns,
     content_turns: ContentTurns,
+    custody: Custody,
     /// Whether enough backlogs wait for their devices to encode blocks.
     uses_blocks: bool,
     /// The connections whose block is being decoded, and whether it starts their outbox.
@@ -167,6 +171,7 @@ impl Service {
             congestion: CongestionControl::new(),
             turns: UploadTurns::new(),
             content_turns: ContentTurns::default(),
+            custody: Custody::default(),
             uses_blocks: false,
             decoding_blocks: BTreeMap::new(),
             startup_end: context.now + startup_duration,
@@ -189,7 +194,11 @@ impl Service {
 
     pub fn next_deadline(&self) -> Option<Instant> {
         let deadlines = [self.turns.next_deadline, self.content_turns.next_deadline, self.push.next_deadline];
-        deadlines.into_iter().chain([self.reads.snapshots.get_next_deadline(), self.next_round_time]).flatten().min()
+        deadlines
+            .into_iter()
+            .chain([self.reads.snapshots.get_next_deadline(), self.next_round_time, self.custody.next_deadline])
+            .flatten()
+            .min()
     }
 
     /// Returns whether the link is still reserved for the first write of each device, and for reads.
@@ -295,6 +304,7 @@ impl Service {
             | ClientRequest::KnownErasures { .. }
             | ClientRequest::TaggedKnownErasures { .. }
             | ClientRequest::FindSharedPosition { .. }
+            | ClientRequest::Custody(_)
             | ClientRequest::CheckSalvage => {}
         }
     }
@@ -360,6 +370,7 @@ impl Service {
         self.congestion.remove_connection(connection);
         self.turns.remove_connection(connection);
         self.content_turns.remove_connection(connection);
+        self.custody.remove_connection(connection);
         self.push.remove_connection(connection);
         self.reads.snapshots.remove_connection(connection);
         self.decoding_blocks.remove(&connection);
@@ -633,6 +644,7 @@ impl Service {
             LookupPurpose::Inquiry { connection, .. } => {
                 roster.send_reply(context, connection, ClientReply::Logged { receipts })
             }
+            LookupPurpose::Custody(carrier) => self.record_carried_receipts(carrier, &lookup.write_ids, &receipts),
             LookupPurpose::Duplicates { source, mut writes } => {
                 let found: HashSet<WriteId> = receipts.iter().map(|receipt| receipt.write_id).collect();
                 writes.retain(|offered| !found.contains(&offered.admitted.write.id));

@@ -27,6 +27,11 @@ impl ProducerTable {
         !self.has_reached(write.id) && write.predecessor().is_none_or(|predecessor| self.has_reached(predecessor))
     }
 
+    /// Returns the id after the last write of `producer`.
+    pub fn get_next_id(&self, producer: ProducerId) -> WriteId {
+        WriteId { producer, sequence: self.last_sequences.get(&producer).map_or(1, |last| last.saturating_add(1)) }
+    }
+
     pub fn contains(&self, id: WriteId) -> bool {
         self.has_reached(id) && self.gaps.get(&id).is_none_or(|&is_filled| is_filled)
     }

@@ -119,6 +119,7 @@ pub async fn run_server(options: ServerOptions, shutdown: impl Future<Output = (
     let store_worker = StoreWorker::start(store.clone(), sender)?;
     let mut server = Server::new(Instant::default(), config);
     server.set_name(credential.name());
+    server.set_chain(credential.chain().into());
     copy.list_local_values().into_iter().for_each(|local| server.add_local_value(local));
     server.add_seed_values(copy.list_seed_values());
 

@@ -184,6 +184,20 @@ impl RevocationList {
         has_grown
     }
 
+    /// Adds those revocations and rekey orders of a list from a device that are valid for `site`. Returns whether any is new.
+    pub fn merge_verified(&mut self, other: &Self, site: &Site) -> bool {
+        let orders = other.rekey_orders().iter().filter(|order| order.is_signed_by(site.fleet_key, site.id.0));
+        let mut has_grown = self.merge_rekey_orders(&orders.cloned().collect());
+        let known = self.clone();
+        for revocation in other.iter_revocations().filter(|revocation| !known.contains(revocation.key)) {
+            let is_signer_revoked = revocation.administrator.iter().any(|signer| known.contains(signer.subject.key));
+            has_grown |= !is_signer_revoked
+                && revocation.verify(site).is_ok()
+                && self.insert_signature(revocation.key, revocation.administrator, revocation.signature);
+        }
+        has_grown
+    }
+
     fn insert_signature(&mut self, key: PublicKey, administrator: Option<Certificate>, signature: Signature) -> bool {
         if self.contains(key) {
             return false;

@@ -3,7 +3,7 @@
 use std::net::{Ipv4Addr, SocketAddr};
 
 use clap::Args;
-use pallas_net::{DEFAULT_SERVER_PORT, DeviceNetworkOptions, ServerNetworkOptions};
+use pallas_net::{DEFAULT_SERVER_PORT, DeviceNetworkOptions, PeerOptions, ServerNetworkOptions};
 
 #[derive(Args, Debug)]
 pub struct ServerNetworkArguments {
@@ -33,7 +33,7 @@ pub struct DeviceNetworkArguments {
     /// Addresses at which a server may appear, such as 192.168.1.10:7420
     #[arg(long, value_name = "ADDR", value_delimiter = ',')]
     probe: Vec<SocketAddr>,
-    /// Use no multicast or broadcast to find servers
+    /// Use no multicast or broadcast to find servers and other devices
     #[arg(long)]
     no_multicast: bool,
     /// UDP address from which to connect to servers
@@ -42,6 +42,12 @@ pub struct DeviceNetworkArguments {
     /// UDP address on which to receive the beacons of `pallas serve --beacon-target`
     #[arg(long, value_name = "ADDR")]
     beacon_listen: Option<SocketAddr>,
+    /// Addresses of other devices, which keep copies of unsaved writes, such as 192.168.1.23:7422
+    #[arg(long, value_name = "ADDR", value_delimiter = ',')]
+    peer: Vec<SocketAddr>,
+    /// UDP address for other devices, while no server is in reach [default: port 7422, or any if that is in use]
+    #[arg(long, value_name = "ADDR")]
+    peer_listen: Option<SocketAddr>,
 }
 
 impl From<DeviceNetworkArguments> for DeviceNetworkOptions {
@@ -51,6 +57,7 @@ impl From<DeviceNetworkArguments> for DeviceNetworkOptions {
             multicast: !arguments.no_multicast,
             beacon_listen: arguments.beacon_listen,
             probe_addresses: arguments.probe,
+            peers: PeerOptions { listen: arguments.peer_listen, addresses: arguments.peer },
         }
     }
 }

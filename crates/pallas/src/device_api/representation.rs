@@ -107,6 +107,8 @@ pub struct WriteBody {
     write_id: String,
     #[serde(flatten)]
     state: WriteStateBody,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    copy_count: Option<u32>,
 }
 
 #[derive(Serialize)]
@@ -121,7 +123,11 @@ impl WriteBody {
         let state = receipt.map_or(WriteStateBody::Pending, |Receipt { position, outcome, .. }| {
             WriteStateBody::Saved { position, outcome }
         });
-        Self { write_id: write_id.to_string(), state }
+        Self { write_id: write_id.to_string(), state, copy_count: None }
+    }
+
+    pub fn from_copy_count(write_id: WriteId, copy_count: u32) -> Self {
+        Self { copy_count: Some(copy_count), ..Self::new(write_id, None) }
     }
 }
 

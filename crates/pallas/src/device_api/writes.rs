@@ -183,11 +183,15 @@ pub async fn get_write(
     let receipt = match wait.wait {
         AwaitedState::Saved => device.wait_saved(write_id, wait.get_timeout()).await?,
         AwaitedState::Pending => match device.get_write_state(write_id).await? {
-            WriteState::Pending => return Ok(Json(WriteBody::new(write_id, None)).into_response()),
+            WriteState::Pending => None,
             WriteState::Saved(receipt) => Some(receipt),
         },
     };
-    respond_with_state(write_id, receipt)
+    if receipt.is_some() {
+        return respond_with_state(write_id, receipt);
+    }
+    let status = if wait.wait == AwaitedState::Saved { StatusCode::ACCEPTED } else { StatusCode::OK };
+    Ok((status, Json(WriteBody::from_copy_count(write_id, device.count_copies(write_id).await?))).into_response())
 }
 
 pub async fn list_writes(State(device): State<Device>, Query(parameters): Query<WriteListParameters>) -> ApiResult {

@@ -32,6 +32,7 @@ mod read_errors;
 mod readiness;
 mod rebuild;
 mod rekey;
+mod relay;
 mod seeds;
 mod server_disk;
 mod server_faults;

@@ -72,8 +72,8 @@ fn device_credential_cannot_act_as_a_server_nor_an_administrator_as_a_device() {
     let options = DeviceNetworkOptions {
         listen: site.allocate_address(),
         multicast: false,
-        beacon_listen: None,
         probe_addresses: vec![get_network_options(&primary).listen],
+        ..DeviceNetworkOptions::default()
     };
     let _client = pallas_net::start_device(&load_credential(&site, "admin"), options).unwrap();
     wait_until("the server refuses a handshake", || {

@@ -1,5 +1,6 @@
 //! Judges a history. The change feed gives the commit order, so no check has to search for a linearization.
 
+mod copies;
 mod corruption;
 mod devices;
 mod downloads;
@@ -37,6 +38,7 @@ pub fn judge_history(history: &History, preload: &PreloadModel) -> Verdict {
     let mut writes = Writes::collect(history, &mut observations);
     writes.match_log(&log, &mut observations);
     writes.check_receipts(&log, &servers, &mut observations);
+    copies::check_copied_writes(history, &writes, &log, &mut observations);
     let (reads, listings) = devices::check_devices(history, &writes, &log, &servers, &mut observations);
     let versions = Versions::replay(&log, &writes, &reads, &listings, preload, &mut observations);
     ReadJudge::new(&log, &writes, &versions, &servers).check_operations(&reads, &mut observations);

@@ -64,6 +64,17 @@ fn pending_write_may_vanish_only_with_its_store() {
 }
 
 #[test]
+fn copied_write_may_vanish_only_with_its_store_and_as_many_others_as_it_had_copies() {
+    for (destroyed_nodes, expected) in [(&["a", "b"][..], &[Check::CopiedWriteLogged][..]), (&["a", "b", "c"], &[])] {
+        let mut script = Script::new();
+        let request = script.accept_write("a", Put, "x", 1);
+        script.record(Event::Copied { request, copy_count: 2 });
+        destroyed_nodes.iter().for_each(|node| script.inject_fault(node, Fault::Destroy));
+        script.assert_violations(expected);
+    }
+}
+
+#[test]
 fn write_accepted_after_a_store_fault_must_be_kept() {
     for fault in [Fault::Rollback, Fault::Wipe, Fault::Corrupt] {
         let mut script = Script::new();

@@ -75,6 +75,12 @@ impl Presence {
         }
     }
 
+    /// Returns whether there is a store with `member_key`, and each has last connected under another key.
+    pub fn has_replaced_credential(&self, member_key: PublicKey) -> bool {
+        let mut stores = self.devices.values().filter(|device| device.member.device_key == member_key).peekable();
+        stores.peek().is_some() && stores.all(|device| device.later_credential.is_some())
+    }
+
     /// Marks the stores that last had the credential with which `member` has just connected as replaced (rule I2).
     pub fn replace_earlier_stores(&mut self, member: Member) {
         let current = self.get_device(self.get_holder_id(member)).filter(|device| !device.is_replaced).cloned();

@@ -165,7 +165,7 @@ impl Site {
         self.ports.allocate_address(Ipv4Addr::LOCALHOST.into()).unwrap()
     }
 
-    fn create_node(&mut self, name: &str, arguments: &str) -> Node {
+    pub fn create_node(&mut self, name: &str, arguments: &str) -> Node {
         let http_address = self.allocate_address();
         let command = self.create_command(&format!(
             "{arguments} --credential {name}.credential --data-dir {name} --http {http_address} --no-multicast"

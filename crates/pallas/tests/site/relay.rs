@@ -1,0 +1,174 @@
+//! Devices without a server keep copies of each other's pending writes, and deliver them.
+
+use std::collections::BTreeMap;
+
+use serde_json::{Value, json};
+
+use crate::harness::{Node, Site, wait_for_value, wait_until};
+
+const SITE_DEVICE_COUNT: usize = 7;
+
+/// A phone that can be started in the field, where it reaches only its team, or at the site, where it reaches only the server.
+struct Phone {
+    node: Node,
+    peer_address: String,
+}
+
+impl Phone {
+    /// Enrols a phone whose credential file exists, and stops it.
+    fn enrol(site: &mut Site, name: &str) -> Self {
+        let mut phone = Self { node: site.create_device(name, ""), peer_address: site.allocate_address().to_string() };
+        phone.node.start();
+        wait_until("the phone has its proof", || phone.get_relay_status()["has_enrolment_proof"] == true);
+        phone.node.kill();
+        phone
+    }
+
+    fn start_in_field(&mut self, site: &mut Site, peer_addresses: &[String]) {
+        self.node.kill();
+        let arguments = format!("--peer-listen {} --peer {}", self.peer_address, peer_addresses.join(","));
+        self.node = site.create_node(&self.node.name, &format!("device --listen 127.0.0.1:0 {arguments}"));
+        self.node.start();
+    }
+
+    fn start_at_site(&mut self, site: &mut Site) {
+        self.node.kill();
+        self.node = site.create_device(&self.node.name, "");
+        self.node.start();
+    }
+
+    fn get_relay_status(&self) -> Value {
+        self.node.get_status()["relay"].take()
+    }
+
+    /// Returns the ids of `count` new pending writes.
+    fn register_people(&self, count: usize) -> Vec<String> {
+        let register = |index| {
+            let id = format!("{}-{}", self.node.name, rand::random::<u64>());
+            self.node.enqueue_write("PUT", &format!("patients/{id}"), &json!({"name": id, "index": index}))
+        };
+        (0..count).map(register).collect()
+    }
+
+    fn wait_for_copy_count(&self, write_id: &str, expected: usize) {
+        wait_until(&format!("write {write_id} has {expected} copies"), || {
+            let (_, body) = self.node.send_get(&format!("/v1/writes/{write_id}"));
+            assert_eq!(body["state"], "pending");
+            body["copy_count"] == expected
+        });
+    }
+
+    fn wait_for_carried_writes(&self, expected: usize) {
+        let description = format!("{} carries {expected} writes", self.node.name);
+        wait_until(&description, || self.get_relay_status()["carried_writes"] == expected);
+    }
+}
+
+fn enrol_team(site: &mut Site, names: impl IntoIterator<Item = String>) -> Vec<Phone> {
+    let enrol_phone = |name: String| {
+        site.issue_credential("device", &name);
+        Phone::enrol(site, &name)
+    };
+    names.into_iter().map(enrol_phone).collect()
+}
+
+fn start_team_in_field(site: &mut Site, team: &mut [Phone]) {
+    let addresses = Vec::from_iter(team.iter().map(|phone| phone.peer_address.clone()));
+    team.iter_mut().for_each(|phone| phone.start_in_field(site, &addresses));
+}
+
+/// Returns the ids of the logged writes to `patients` by author, in the log's order.
+fn read_logged_writes(reader: &Node) -> BTreeMap<String, Vec<String>> {
+    let (mut writes, mut after) = (BTreeMap::<_, Vec<_>>::new(), Some(0));
+    while let Some(position) = after {
+        let (_, page) = reader.retry_get(&format!("/v1/changes?collection=patients&limit=1000&after={position}"));
+        for item in page["items"].as_array().unwrap() {
+            assert_eq!(item["outcome"], "applied");
+            let [device, write_id] = ["device", "write_id"].map(|member| item[member].as_str().unwrap().to_owned());
+            writes.entry(device).or_default().push(write_id);
+        }
+        after = page["next"].as_u64();
+    }
+    writes
+}
+
+#[test]
+fn one_phone_delivers_the_writes_of_a_team_that_has_lost_two() {
+    const WRITE_COUNT: usize = 200;
+    let (mut site, _primary, devices) = Site::start(SITE_DEVICE_COUNT);
+    let mut team = enrol_team(&mut site, (0..8).map(|index| format!("phone-{index}")));
+    start_team_in_field(&mut site, &mut team);
+    let expected =
+        BTreeMap::from_iter(team.iter().map(|phone| (phone.node.name.clone(), phone.register_people(WRITE_COUNT))));
+    for phone in &team {
+        phone.wait_for_copy_count(expected[&phone.node.name].last().unwrap(), 7);
+        assert_eq!(phone.get_relay_status()["copied_writes"], WRITE_COUNT);
+    }
+
+    team.truncate(6);
+    team.iter_mut().for_each(|phone| phone.node.kill());
+    team[0].start_at_site(&mut site);
+
+    team[0].wait_for_carried_writes(0);
+    wait_until("the carrier's own writes are saved", || team[0].node.get_status()["pending_writes"] == 0);
+    assert_eq!(read_logged_writes(&devices[0]), expected);
+    for phone in &mut team[1..] {
+        phone.start_at_site(&mut site);
+        phone.node.wait_until_saved(expected[&phone.node.name].last().unwrap());
+        phone.wait_for_carried_writes(0);
+    }
+    assert_eq!(read_logged_writes(&devices[0]), expected);
+}
+
+#[test]
+fn a_phone_of_another_team_delivers_the_records_and_the_photo_of_a_phone_that_it_has_never_met() {
+    let (mut site, _primary, devices) = Site::start(SITE_DEVICE_COUNT);
+    let mut phones = enrol_team(&mut site, ["author", "colleague", "courier"].map(String::from));
+    // Each start has a producer of its own.
+    start_team_in_field(&mut site, &mut phones[..1]);
+    let mut expected = vec![phones[0].node.enqueue_write("PUT", "patients/ana", &json!({"name": "Ana"}))];
+    start_team_in_field(&mut site, &mut phones[..2]);
+    let photo = Vec::from_iter((0..600_000).map(|_| rand::random::<u8>()));
+    let request = phones[0].node.build_request("PUT", "/v1/records/patients/ana/attachments/photo");
+    assert_eq!(request.body(photo.clone()).send().unwrap().status(), 202);
+    expected.extend(phones[0].register_people(3));
+    phones[0].wait_for_copy_count(expected.last().unwrap(), 1);
+    let write_count = phones[0].node.get_status()["pending_writes"].as_u64().unwrap() as usize;
+    phones[0].node.kill();
+
+    start_team_in_field(&mut site, &mut phones[1..]);
+    phones[2].wait_for_carried_writes(write_count);
+    phones[1].node.kill();
+    phones[2].start_at_site(&mut site);
+
+    phones[2].wait_for_carried_writes(0);
+    assert_eq!(read_logged_writes(&devices[0]), [("author".to_owned(), expected)].into());
+    assert_eq!(devices[0].read_attachment("patients/ana/attachments/photo"), Some(photo));
+}
+
+#[test]
+fn devices_connect_to_each_other_only_while_their_server_is_dead() {
+    let mut site = Site::create();
+    let mut primary = site.create_server("primary", "--seal-interval 1s");
+    site.run_command("site init --credential primary.credential --data-dir primary");
+    primary.start();
+    let addresses = Vec::from_iter((0..SITE_DEVICE_COUNT).map(|_| site.allocate_address().to_string()));
+    let start_device = |address| site.start_device(&format!("--peer-listen {address} --peer {}", addresses.join(",")));
+    let mut devices = Vec::from_iter(addresses.iter().map(start_device));
+    let wait_for_relay_status = |devices: &[Node], member: &str, expected: Value| {
+        let has_value = |device: &Node| device.get_status()["relay"][member] == expected;
+        wait_until(&format!("{member} is {expected}"), || devices.iter().all(has_value));
+    };
+    wait_for_relay_status(&devices, "has_enrolment_proof", true.into());
+    primary.kill();
+    let write_id = devices[0].enqueue_write("PUT", "patients/ana", &json!({"allergy": "penicillin"}));
+    wait_for_relay_status(&devices[1..], "carried_writes", 1.into());
+
+    devices.remove(0);
+    let _spare = site.start_spare("spare");
+
+    wait_for_relay_status(&devices, "peer_count", 0.into());
+    let logged = wait_for_value("the write is logged", || read_logged_writes(&devices[0]).remove("device-0"));
+    assert_eq!(logged, [write_id]);
+    wait_for_relay_status(&devices, "carried_writes", 0.into());
+}
