@@ -16,6 +16,7 @@ mod logging;
 mod reports;
 mod shutdown;
 mod spreadsheet;
+mod transfer;
 mod undo;
 
 use std::process::ExitCode;

@@ -1,4 +1,4 @@
-//! The reads and writes of `pallas undo` and `pallas conflicts`.
+//! The reads and writes of `pallas undo`, `pallas conflicts` and `pallas transfer`.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;

@@ -54,6 +54,9 @@ pub(super) enum AdminRequest {
     ListDescriptorKeys(RecordKey),
     StageInformedWrites(Vec<AdmittedWrite>),
     ResolveConflicts { epoch: u64, positions: Vec<WritePosition> },
+    GetIdentity,
+    SignTransferMessage(Vec<u8>),
+    DecryptFileKey { key: super::transfer_keys::EncryptedFileKey, sender: pallas_wire::identity::SiteId },
 }
 
 /// Writes the length of the encoded `message` as 4 little-endian bytes, then the encoding.

@@ -19,6 +19,7 @@ mod revocation;
 mod service;
 mod serving;
 mod socket;
+pub mod transfer_keys;
 
 pub use crate::store::SegmentLayout;
 pub use client::AdminClient;

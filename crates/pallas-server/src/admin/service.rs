@@ -27,6 +27,7 @@ use super::restore_policy::set_restore_policy;
 use super::revocation;
 use super::serving::ServingServer;
 use super::socket::bind_socket;
+use super::transfer_keys::{SIGNATURE_DOMAIN, decrypt_file_key, get_identity};
 use crate::archive::ArchiveExecutor;
 use crate::copy::CopyWriter;
 use crate::copy::backup::source::BackupSource;
@@ -194,6 +195,17 @@ impl AdminService {
                 AdminRequest::AdoptBranches(options) => send_response(stream, self.branches.adopt_branches(options)),
                 AdminRequest::CloseBranches => send_response(stream, self.branches.close_branches()),
                 AdminRequest::RequireClosedBranches => send_response(stream, self.branches.require_closed_branches()),
+                AdminRequest::GetIdentity => {
+                    // Only a serving server knows the site's current key.
+                    let epoch = self.branches.server.get_serving_epoch();
+                    send_response(stream, epoch.map(|_| get_identity(&self.backup.credential, &self.copy.keyring)))
+                }
+                AdminRequest::SignTransferMessage(message) => {
+                    send_response(stream, Ok(self.backup.credential.signing_key().sign(SIGNATURE_DOMAIN, &message)))
+                }
+                AdminRequest::DecryptFileKey { key, sender } => {
+                    send_response(stream, Ok(decrypt_file_key(&self.copy.keyring, &key, sender)))
+                }
                 AdminRequest::RunDrill => send_response(stream, self.archive.run_drill().map_err(Into::into)),
                 AdminRequest::GetStatus => {
                     send_response(stream, self.runtime.block_on(self.server.get_status()).map_err(Into::into))

@@ -22,6 +22,7 @@ mod site;
 mod site_settings;
 mod staff_card;
 mod status;
+mod transfer;
 mod undo;
 mod upgrade;
 mod write_selection;
@@ -54,6 +55,9 @@ pub enum Command {
     /// List or resolve many conflicts at once
     #[command(subcommand)]
     Conflicts(conflicts::ConflictsCommand),
+    /// Move chosen records to another site, and merge them when they return
+    #[command(subcommand)]
+    Transfer(transfer::TransferCommand),
     /// Write or verify an encrypted, incremental backup, from which a site that is lost whole can continue
     Backup(backup::BackupCommand),
     /// Force a recovery when devices that a spare needs are gone for good. An ordinary rebuild needs only `serve`
@@ -107,6 +111,7 @@ impl Command {
             Self::Export(command) => command.run(),
             Self::Undo(arguments) => arguments.run(),
             Self::Conflicts(command) => command.run(),
+            Self::Transfer(command) => command.run(),
             Self::Backup(command) => command.run(),
             Self::Restore(command) => command.run(),
             Self::Fleet(command) => command.run(),

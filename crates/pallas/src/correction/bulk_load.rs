@@ -3,10 +3,13 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use pallas_codec::entry::{ProducerId, WriteId};
+use pallas_model::record::validate_change;
 use pallas_server::admin::{AdminClient, SegmentLayout};
 use pallas_wire::write::{AdmittedWrite, Change, Write};
+
+use super::history::format_key;
 
 const MESSAGE_BYTES: usize = 4 << 20;
 /// Bounds the time for which the devices' writes wait.
@@ -36,6 +39,8 @@ impl BulkLoad {
 
     /// With `is_conflict`, the write takes effect and is listed as `overwrote`.
     pub fn add_write(&mut self, device: Arc<str>, time_ms: i64, change: Change, is_conflict: bool) -> Result<()> {
+        let validation = validate_change(&change.key, change.operation, &change.value);
+        validation.with_context(|| format!("cannot write {}", format_key(&change.key)))?;
         self.last_id.sequence += 1;
         let write = Write { id: self.last_id, previous_producer_write: None, time_ms, changes: vec![change] };
         self.total_bytes += write.size_bytes();

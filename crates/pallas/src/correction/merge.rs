@@ -31,9 +31,14 @@ pub struct Merge {
     pub conflicts: Vec<Difference>,
 }
 
-/// Applies to `target` what `entry` has done to a record whose states around it were `before` and `after`.
+/// Applies to `target` the changes that lead from `base` to `edited`.
 ///
 /// A record conflicts as a whole if one side has deleted it or both have created it. So does an attachment.
+pub fn merge_states(key: &RecordKey, base: &State, target: &State, edited: &State) -> Merge {
+    merge_edit(key, [base, target, edited], None)
+}
+
+/// Applies to `target` what `entry` has done to a record whose states around it were `before` and `after`.
 pub fn rebase_entry(entry: &LogEntry, before: &State, after: &State, target: &State) -> Merge {
     if entry.operation == Operation::Increment
         && let Ok(state) = apply_operation(target.as_ref(), entry.operation, &entry.value)

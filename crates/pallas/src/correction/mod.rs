@@ -1,4 +1,4 @@
-//! Writes that derive from the histories of records.
+//! Writes that derive from the histories of records: what `pallas undo` and `pallas transfer` share.
 
 pub mod bulk_load;
 pub mod history;

@@ -10,15 +10,20 @@ use pallas_net::files::sync_parent;
 /// The limit of Linux.
 const MAX_SYMLINK_COUNT: usize = 40;
 
+/// As [`write_plain_file`], but compresses the content if the extension of `path` says so.
+pub fn write_file<T>(path: &Path, write_content: impl FnOnce(&mut dyn Write) -> Result<T>) -> Result<T> {
+    write_plain_file(path, |file| write_compressed(path, file, write_content))
+}
+
 /// Atomically and durably replaces the file that `path` names or links to with an owner-only file, unless
 /// `write_content` fails. A device or pipe is written as is.
-pub fn write_file<T>(path: &Path, write_content: impl FnOnce(&mut dyn Write) -> Result<T>) -> Result<T> {
+pub fn write_plain_file<T>(path: &Path, write_content: impl FnOnce(&File) -> Result<T>) -> Result<T> {
     if path.metadata().is_ok_and(|metadata| !metadata.is_file()) {
-        return write_compressed(path, &File::create(path)?, write_content);
+        return write_content(&File::create(path)?);
     }
     let target = resolve_symlinks(path)?;
     let file = tempfile::NamedTempFile::new_in(target.parent().unwrap_or(&target))?;
-    let output = write_compressed(path, file.as_file(), write_content)?;
+    let output = write_content(file.as_file())?;
     file.as_file().sync_all()?;
     file.persist(&target)?;
     sync_parent(&target)?;
@@ -37,7 +42,6 @@ fn resolve_symlinks(path: &Path) -> Result<PathBuf> {
     bail!("the path has over {MAX_SYMLINK_COUNT} levels of symbolic links")
 }
 
-/// Compresses the content if the extension of `path` says so.
 fn write_compressed<T>(
     path: &Path,
     mut file: &File,

@@ -26,7 +26,7 @@ use crate::store::{LoggedErasure, RecordStore};
 #[derive(Clone)]
 pub(crate) struct BackupSource {
     pub(in crate::copy) copy: CopyWriter,
-    pub(in crate::copy) credential: Arc<Credential>,
+    pub credential: Arc<Credential>,
     store: Arc<RecordStore>,
     pub(super) server: ServerHandle,
     pub(super) runtime: Handle,

@@ -1,4 +1,4 @@
-//! `pallas import`, `export` and `undo` against a running site.
+//! `pallas import`, `export`, `undo` and `transfer` against a running site.
 
 mod generated_ids;
 mod histories;
@@ -6,6 +6,7 @@ mod merges;
 mod output_files;
 mod resumption;
 mod sessions;
+mod transfer;
 mod undo;
 
 use std::io::Write;

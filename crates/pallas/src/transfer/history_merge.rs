@@ -1,0 +1,312 @@
+//! Merges two sites' histories of one record. journal/transfer.md has the reasons.
+//!
+//! Each write that the local site lacks is logged under its author and time, with the changes that it made at its own site.
+//! A three-way merge of the two final states then decides the result and the conflicts.
+
+use std::collections::{BTreeSet, HashMap, HashSet};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use pallas_codec::entry::{LogEntry, Operation, RecordKey};
+use pallas_model::record::apply_operation;
+use pallas_wire::write::{Change, IMPORT_DEVICE_NAME};
+
+use super::record::get_device_name;
+use crate::correction::history::{State, apply_entry, create_replacement, replay_history};
+use crate::correction::merge::{
+    Difference, Merge, are_states_equal, format_object, get_text, list_differences, merge_states, parse_members,
+    rebase_entry,
+};
+
+const EMPTY_OBJECT: State = Some(Bytes::from_static(b"{}"));
+
+#[derive(Debug)]
+pub struct MergedWrite {
+    pub device: Arc<str>,
+    pub time_ms: i64,
+    pub change: Change,
+    /// Whether it replaces a local value that its author had not seen.
+    pub is_conflict: bool,
+}
+
+/// Identifies a write of a given record at any site: its device, its time, and how many earlier writes have both.
+type WriteIdentity<'a> = (&'a str, i64, usize);
+
+struct Side<'a> {
+    history: &'a [LogEntry],
+    /// For each write, whether the other site has it too.
+    is_shared: Vec<bool>,
+}
+
+/// One write with the states around it, at the site of its [`Side`].
+struct Step<'a> {
+    entry: &'a LogEntry,
+    is_shared: bool,
+    before: State,
+    after: State,
+}
+
+pub struct HistoryPair<'a> {
+    local: Side<'a>,
+    incoming: Side<'a>,
+}
+
+impl<'a> HistoryPair<'a> {
+    /// `incoming` is not empty.
+    pub fn new(local: &'a [LogEntry], incoming: &'a [LogEntry]) -> Self {
+        let (mut local, mut incoming) = (Side::new(local, incoming), Side::new(incoming, local));
+        local.share_imported_state(&mut incoming);
+        incoming.share_imported_state(&mut local);
+        Self { local, incoming }
+    }
+
+    pub fn is_related(&self) -> bool {
+        self.local.is_shared.contains(&true)
+    }
+
+    /// Returns the writes that continue the local history. A last one of `author` at `time_ms` may correct the result.
+    pub fn merge_histories(&self, author: &Arc<str>, time_ms: i64) -> Vec<MergedWrite> {
+        let (key, local_state) = (&self.incoming.history[0].key, replay_history(self.local.history));
+        let (mut state, mut steps) = (local_state.clone(), Vec::new());
+        for (index, step) in self.incoming.list_steps().enumerate().filter(|(_, step)| !step.is_shared) {
+            // Two creations of one subject merge like edits of an empty record.
+            let before = if index == 0 && state.is_some() && step.after.is_some() { EMPTY_OBJECT } else { step.before };
+            let merge = match state == before {
+                true => Merge { state: step.after, conflicts: Vec::new() },
+                false => rebase_entry(step.entry, &before, &step.after, &state),
+            };
+            let LogEntry { device, time_ms, operation, value, .. } = step.entry.clone();
+            let is_verbatim = apply_operation(state.as_ref(), operation, &value)
+                .is_ok_and(|result| are_states_equal(&result, &merge.state));
+            let change = if is_verbatim {
+                Change::new(key.clone(), operation, value)
+            } else {
+                create_replacement(key, &merge.state)
+            };
+            steps.push((MergedWrite { device, time_ms, change, is_conflict: false }, merge.conflicts));
+            state = merge.state;
+        }
+        if steps.is_empty() {
+            return Vec::new();
+        }
+        let Merge { state: merged, conflicts: mut unlisted } = self.merge_final_states(key, local_state, &state);
+        let mut writes = Vec::new();
+        for (write, replaced) in steps {
+            let is_replaced =
+                |conflict: &mut Difference| replaced.iter().any(|other| conflict.path.starts_with(&other.path));
+            writes.push(MergedWrite { is_conflict: unlisted.extract_if(.., is_replaced).count() > 0, ..write });
+        }
+        if !unlisted.is_empty() || !are_states_equal(&state, &merged) {
+            let (change, is_conflict) = (create_replacement(key, &merged), !unlisted.is_empty());
+            writes.push(MergedWrite { device: author.clone(), time_ms, change, is_conflict });
+        }
+        writes
+    }
+
+    /// A member that the sites have only incremented keeps its value of `rebased`, which counts each increment once.
+    fn merge_final_states(&self, key: &RecordKey, local: State, rebased: &State) -> Merge {
+        let counters = self.list_counters(key);
+        let members = rebased.as_ref().and_then(|state| parse_members(get_text(state))).unwrap_or_default();
+        let sums = Bytes::from(format_object(members.iter().filter(|(name, _)| counters.contains(*name))));
+        let set_counters = |state: State| match counters.is_empty() {
+            true => state,
+            false => apply_operation(state.as_ref(), Operation::Patch, &sums).unwrap_or(state),
+        };
+        let [local, incoming] = [local, replay_history(self.incoming.history)].map(set_counters);
+        let is_created_twice = !self.is_related() && local.is_some() && incoming.is_some();
+        // The site that has had all shared writes first has seen how their conflicts ended.
+        let side = std::cmp::min_by_key(&self.incoming, &self.local, |side| side.count_late_shared_writes());
+        merge_states(key, &if is_created_twice { EMPTY_OBJECT } else { side.replay_shared_writes() }, &local, &incoming)
+    }
+
+    /// Lists the members that the writes which only one site has change by nothing but increments.
+    fn list_counters(&self, key: &RecordKey) -> BTreeSet<String> {
+        let (mut incremented, mut replaced) = (BTreeSet::new(), BTreeSet::new());
+        for step in self.local.list_steps().chain(self.incoming.list_steps()).filter(|step| !step.is_shared) {
+            let names = if step.entry.operation == Operation::Increment { &mut incremented } else { &mut replaced };
+            for difference in list_differences(key, &step.before, &step.after) {
+                let Some(name) = difference.path.into_iter().next() else { return BTreeSet::new() };
+                names.insert(name);
+            }
+        }
+        &incremented - &replaced
+    }
+}
+
+impl<'a> Side<'a> {
+    fn new(history: &'a [LogEntry], other: &[LogEntry]) -> Self {
+        let other_identities = HashSet::<WriteIdentity>::from_iter(list_identities(other));
+        Self {
+            history,
+            is_shared: list_identities(history).map(|identity| other_identities.contains(&identity)).collect(),
+        }
+    }
+
+    /// If this history starts with the import of a state that `other` has had, that write stands for those before it.
+    fn share_imported_state(&mut self, other: &mut Side) {
+        let is_import = |entry: &&LogEntry| {
+            get_device_name(&entry.device) == IMPORT_DEVICE_NAME && entry.operation == Operation::Put
+        };
+        let Some(first) = self.history.first().filter(is_import).filter(|_| !self.is_shared[0]) else { return };
+        let imported = Some(first.value.clone());
+        let index = other.list_steps().position(|step| are_states_equal(&step.after, &imported));
+        if let Some(index) = index {
+            self.is_shared[0] = true;
+            other.is_shared[..=index].fill(true);
+        }
+    }
+
+    fn list_steps(&self) -> impl Iterator<Item = Step<'a>> {
+        self.history.iter().zip(&self.is_shared).scan(None, |state: &mut State, (entry, &is_shared)| {
+            let after = apply_entry(state, entry);
+            Some(Step { entry, is_shared, before: std::mem::replace(state, after.clone()), after })
+        })
+    }
+
+    /// Counts the shared writes that follow one which is not shared.
+    fn count_late_shared_writes(&self) -> usize {
+        self.is_shared.iter().skip_while(|&&is_shared| is_shared).filter(|&&is_shared| is_shared).count()
+    }
+
+    fn replay_shared_writes(&self) -> State {
+        self.list_steps().filter(|step| step.is_shared).fold(None, |state, step| match state == step.before {
+            true => step.after,
+            false => rebase_entry(step.entry, &step.before, &step.after, &state).state,
+        })
+    }
+}
+
+fn list_identities(history: &[LogEntry]) -> impl Iterator<Item = WriteIdentity<'_>> {
+    history.iter().scan(HashMap::new(), |counts, entry| {
+        let device = get_device_name(&entry.device);
+        let count = counts.entry((device, entry.time_ms)).or_insert(0);
+        Some((device, entry.time_ms, std::mem::replace(count, *count + 1)))
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use pallas_codec::entry::Operation::{Delete, Increment, Patch, Put};
+    use pallas_codec::entry::Outcome;
+    use rand::rngs::StdRng;
+    use rand::{Rng, SeedableRng};
+    use serde_json::{Value, json};
+
+    use super::*;
+    use crate::correction::history::create_test_entry;
+
+    #[derive(Default)]
+    struct Fleet {
+        sites: [Vec<LogEntry>; 3],
+        time_ms: i64,
+    }
+
+    impl Fleet {
+        /// Creates the record at site 0, and sends it to the others.
+        fn new(value: Value) -> Self {
+            let mut fleet = Self::default();
+            fleet.write(0, Put, value);
+            assert_eq!([fleet.send(0, 1), fleet.send(0, 2)], [0, 0]);
+            fleet
+        }
+
+        fn write(&mut self, site: usize, operation: Operation, value: Value) {
+            self.time_ms += 1;
+            let text = if value.is_null() { String::new() } else { value.to_string() };
+            self.sites[site].push(create_test_entry("tablet", self.time_ms, operation, &text));
+        }
+
+        fn read(&self, site: usize) -> Value {
+            replay_history(&self.sites[site]).map_or(Value::Null, |text| serde_json::from_slice(&text).unwrap())
+        }
+
+        /// Returns the number of conflicts, and asserts that a repeat adds nothing.
+        fn import(&mut self, file: &[LogEntry], site: usize) -> usize {
+            self.time_ms += 1;
+            let writes = HistoryPair::new(&self.sites[site], file).merge_histories(&"transfer".into(), self.time_ms);
+            for MergedWrite { device, time_ms, change, is_conflict } in &writes {
+                let entry = create_test_entry(device, *time_ms, change.operation, get_text(&change.value));
+                assert!(
+                    apply_operation(replay_history(&self.sites[site]).as_ref(), entry.operation, &entry.value).is_ok()
+                );
+                self.sites[site].push(LogEntry {
+                    outcome: if *is_conflict { Outcome::Overwrote } else { Outcome::Applied },
+                    ..entry
+                });
+            }
+            assert!(HistoryPair::new(&self.sites[site], file).merge_histories(&"transfer".into(), 0).is_empty());
+            writes.iter().filter(|write| write.is_conflict).count()
+        }
+
+        fn send(&mut self, sender: usize, recipient: usize) -> usize {
+            self.import(&self.sites[sender].clone(), recipient)
+        }
+    }
+
+    #[test]
+    fn a_conflict_is_listed_once_and_its_resolution_travels() {
+        let mut fleet = Fleet::new(json!({"ward": 1, "name": "Ana", "visits": 1}));
+        fleet.write(0, Patch, json!({"ward": 2, "phone": "1"}));
+        fleet.write(0, Increment, json!({"visits": 1}));
+        fleet.write(1, Put, json!({"ward": 3, "name": "Ana R", "visits": 1}));
+        fleet.write(1, Increment, json!({"visits": 1}));
+        assert_eq!(fleet.send(1, 0), 1);
+        assert_eq!(fleet.read(0), json!({"ward": 3, "name": "Ana R", "visits": 3, "phone": "1"}));
+        assert_eq!((fleet.send(0, 1), fleet.read(1)), (0, fleet.read(0)));
+        fleet.write(0, Patch, json!({"ward": 2}));
+        assert_eq!((fleet.send(0, 1), fleet.send(1, 0), fleet.read(1)), (0, 0, fleet.read(0)));
+        assert_eq!(fleet.read(0)["ward"], 2);
+    }
+
+    #[test]
+    fn an_increment_conflicts_with_a_new_value_and_an_edit_with_a_deletion() {
+        let mut fleet = Fleet::new(json!({"count": 5}));
+        fleet.write(0, Patch, json!({"count": 100}));
+        fleet.write(1, Increment, json!({"count": 1}));
+        fleet.write(2, Delete, Value::Null);
+        assert_eq!([fleet.send(1, 0), fleet.send(1, 2)], [1, 1]);
+        assert_eq!([fleet.read(0), fleet.read(2)], [json!({"count": 6}), json!({"count": 6})]);
+    }
+
+    #[test]
+    fn an_imported_copy_is_related_to_its_source_and_two_creations_are_not() {
+        let mut fleet = Fleet::default();
+        fleet.write(0, Put, json!({"a": 1, "n": 1}));
+        fleet.write(0, Increment, json!({"n": 1}));
+        fleet.sites[1].push(create_test_entry(IMPORT_DEVICE_NAME, 0, Put, r#"{"n": 2, "a": 1}"#));
+        fleet.write(2, Put, json!({"a": 9, "b": 2}));
+        (0..2).for_each(|site| fleet.write(site, Increment, json!({"n": 10})));
+        assert!(!HistoryPair::new(&fleet.sites[0], &fleet.sites[2]).is_related());
+        assert_eq!([fleet.send(1, 0), fleet.send(0, 1), fleet.send(2, 0), fleet.send(0, 2)], [0, 0, 1, 0]);
+        assert_eq!([fleet.read(1), fleet.read(2)], [json!({"a": 1, "n": 22}), json!({"a": 9, "n": 22, "b": 2})]);
+    }
+
+    /// Each site edits its own member and all increment one counter. Files arrive late, out of order, and repeatedly.
+    #[test]
+    fn edits_of_different_members_merge_without_conflict_on_any_route() {
+        for seed in 0..300 {
+            let (mut rng, mut expected) = (StdRng::seed_from_u64(seed), json!({"count": 0}));
+            let (mut fleet, mut files) = (Fleet::new(expected.clone()), Vec::new());
+            for step in 0..40 {
+                let site = rng.random_range(0..3);
+                let (name, value) = (format!("site-{site}"), json!(step % 3));
+                match rng.random_range(0..5) {
+                    0 => {
+                        fleet.write(site, Increment, json!({"count": 1}));
+                        expected["count"] = (expected["count"].as_u64().unwrap() + 1).into();
+                    }
+                    1 => {
+                        let (operation, mut edit) =
+                            if rng.random() { (Put, fleet.read(site)) } else { (Patch, json!({})) };
+                        (edit[&name], expected[&name]) = (value.clone(), value);
+                        fleet.write(site, operation, edit);
+                    }
+                    _ if files.is_empty() || rng.random_ratio(1, 3) => files.push(fleet.sites[site].clone()),
+                    _ => assert_eq!(fleet.import(&files[rng.random_range(0..files.len())], site), 0, "seed {seed}"),
+                }
+            }
+            assert_eq!([(1, 0), (2, 0), (0, 1), (0, 2)].map(|(from, to)| fleet.send(from, to)), [0; 4], "seed {seed}");
+            (0..3).for_each(|site| assert_eq!(fleet.read(site), expected, "seed {seed}"));
+        }
+    }
+}

@@ -1,0 +1,38 @@
+# Moving a patient to another site, and back
+
+## Problem
+
+A move took an export of the whole collection, in the clear. On her return the import either skipped the record or
+overwrote it, and listed neither site's lost edits.
+
+## Recognizing a write
+
+| Option | Verdict |
+|---|---|
+| Keep its write id | Rejected. A producer's sequences have no gaps in a log, and an id derived for each write adds a producer to a table that every server keeps in memory |
+| The import's fingerprint, which includes the value | Rejected. A `put` that is merged with local edits gets another value |
+| A record of past transfers | Rejected. It needs a new collection and its erasure, and does not cover a route through a third site |
+| **Device, time, and the count of earlier writes with both** | Chosen. It needs no stored state, and also recognizes a history that `pallas import` has moved |
+
+## Merging
+
+| Option | Verdict |
+|---|---|
+| Only merge the final states | Rejected. The history would not travel, and two increments of 1 would look like one edit |
+| Only replay the missing writes on the local record | Rejected. When a conflict travels back, the loser's write wins there, and the sites swap values |
+| **Both:** replay each missing write for the history, then merge the final states against the shared writes | Chosen. A further write corrects the result only where the two differ |
+
+A member that both sites only incremented gets each increment once. In a conflict the incoming value wins and is listed as
+`overwrote`, as a late write of a device is; this also restores a record that the first site deleted when she left. A test
+sends late, repeated and reordered files among three sites, for 300 seeds.
+
+Ids such as `17` exist at every site, so records without a shared write are not merged unless the operator says so. A record
+that began as an import of one of the other's states counts as related, since that was the way to move one.
+
+## Keys
+
+The file key is encrypted to the public key that the site's data key determines, so any spare can import, also after a
+rekey. The address is signed by a server, so headquarters is not involved. A site cannot know another's revocations: a
+stolen server could sign an address, which is why the manual says to take it from that site's staff.
+
+The import is a bulk load, for the reasons in [undo.md](undo.md).
