@@ -158,12 +158,18 @@ impl Layout {
     }
 
     /// Returns the n of `stripe`. An attachment has fewer fragments than records, because each costs the link as much again.
+    /// The extra fragments of a low k raise its expansion at most to the next integer.
     pub fn get_target_count(&self, stripe: &Stripe) -> usize {
         let record_count = self.get_record_target_count(stripe);
-        match stripe.is_attachment {
-            true => record_count.min(self.redundancy.get_reduced_count(stripe.data_count, self.attachment_expansion)),
-            false => record_count,
+        if !stripe.is_attachment {
+            return record_count;
         }
+        let reduced_count = self.redundancy.get_reduced_count(stripe.data_count, self.attachment_expansion);
+        // The limit applies if the devices that are not stable still survive f losses alone.
+        let data_count = usize::from(stripe.data_count);
+        let max_count = Some((data_count as f64 * self.attachment_expansion.ceil()) as usize)
+            .filter(|&max_count| max_count >= get_stable_target(record_count) + data_count + FAULT_BOUND);
+        record_count.min(reduced_count).min(max_count.unwrap_or(usize::MAX))
     }
 
     /// Returns how many of the n fragments of `stripe` the stable devices hold. They have as many of an attachment as of
