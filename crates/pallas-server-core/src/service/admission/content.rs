@@ -89,6 +89,10 @@ impl ContentIntake {
 
     /// Returns whether the content of `offered` is placed, if it has any. If not, `source` waits for it.
     pub(super) fn check_placement(&mut self, source: Source, offered: &OfferedWrite) -> bool {
+        // Salvaged writes need no predecessor, so a descriptor would otherwise overtake its chunks.
+        if source == Source::Salvage && self.waiting_sources.contains(&source) {
+            return false;
+        }
         let Some(chunk) = offered.content.as_ref().filter(|chunk| chunk.get_reference().is_none()) else { return true };
         self.requests.push(chunk.clone());
         self.waiting_sources.insert(source);
@@ -151,5 +155,35 @@ impl OfferedWrite {
             admitted.content = pending.get_reference();
         }
         admitted
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pallas_codec::entry::{Operation, ProducerId, WriteId};
+    use pallas_wire::write::{Change, Write};
+
+    use super::*;
+    use crate::erasure::test_log::create_photo;
+    use crate::service::allowance::Allowance;
+
+    #[test]
+    fn a_salvaged_descriptor_waits_for_the_content_of_its_chunk() {
+        let (mut admission, photo) = (Admission::new(&[], Default::default(), true), create_photo("1"));
+        admission.format_level = FormatLevel::V0_5;
+        let chunk = Change::new(photo.create_chunk_key(0), Operation::Put, vec![0; 10_000]);
+        let writes =
+            [(1, chunk), (2, photo.create_change(photo.key.create_descriptor_key()))].map(|(index, change)| {
+                let id = WriteId { producer: ProducerId([index; 12]), sequence: 1 };
+                AdmittedWrite::new(
+                    Write { id, previous_producer_write: None, time_ms: 0, changes: vec![change] },
+                    "".into(),
+                )
+            });
+
+        admission.push_recovered(Source::Salvage, writes.into());
+
+        assert_eq!(admission.select_batch(10, true, Allowance::create_unlimited()).writes, []);
+        assert_eq!(admission.content.waiting_sources, [Source::Salvage].into());
     }
 }
