@@ -6,7 +6,6 @@ use std::time::Duration;
 use pallas_codec::entry::{LogEntry, Operation, RecordKey, WriteId, WritePosition};
 use pallas_model::record::LogReader;
 use pallas_server_core::annotation::is_generated_by_salvage;
-use pallas_wire::attachment::is_progress_key;
 use pallas_wire::collection::{
     CHUNK_COLLECTION, ERASURE_COLLECTION, ORIGIN_COLLECTION, UNLISTED_COLLECTIONS, get_owning_collection,
 };
@@ -120,8 +119,9 @@ impl ErasureMonitor {
             let is_filtered = entry.value.is_empty() && !entry.outcome.is_effective();
             let description =
                 format_args!("{:?} is older than the erasure of {}, but follows it", entry.write_id, record.id);
-            let is_cancellation = is_progress_key(&entry.key) && entry.operation == Operation::Delete;
-            environment.require(Check::ErasedForGood, is_filtered || is_cancellation || !is_older, description);
+            // A cancellation, or a salvaged part that its branch has erased, names no record and has no value.
+            let is_empty_part = entry.key.collection == CHUNK_COLLECTION && entry.operation == Operation::Delete;
+            environment.require(Check::ErasedForGood, is_filtered || is_empty_part || !is_older, description);
             if entry.outcome.is_effective() && entry.operation == Operation::Put && entry.key == record {
                 environment.record_situation(Situation::ErasedRecordRecreated);
             }

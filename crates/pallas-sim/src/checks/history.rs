@@ -11,6 +11,7 @@ use pallas_codec::entry::{LogEntry, Operation, Outcome, RecordKey, WriteId, Writ
 use pallas_device_core::{ClientError, Consistency, Read, ReadOutput, ReadValue, RecordView, Source};
 use pallas_model::record::LogReader;
 use pallas_server_core::annotation::is_generated_by_salvage;
+use pallas_wire::attachment::is_progress_key;
 use pallas_wire::client_message::ReadRefusal;
 use pallas_wire::collection::{ERASURE_COLLECTION, ORIGIN_COLLECTION, get_owning_collection};
 use pallas_wire::erasure::BranchPosition;
@@ -310,8 +311,15 @@ impl History {
         let changes = Vec::from_iter(versions.filter_map(|changes| changes.iter().skip_while(is_omitted).nth(offset)));
         let may_differ = self.erasures.check_last_entry(environment, &log.entries, is_salvaged)
             || is_erased && entry.value.is_empty();
+        // A salvage leaves the progress that a later part of the upload has set.
+        let is_superseded = |change: &Change| {
+            (&*entry.key.collection, entry.operation) == (ORIGIN_COLLECTION, Operation::Delete)
+                && is_progress_key(&change.key)
+                && log.entries.iter().any(|other| other.key == change.key && other.outcome.is_effective())
+        };
         // Only the server's updates of markers are not issued.
         let is_as_issued = may_differ && write.is_none() && offset == 0
+            || changes.iter().copied().any(is_superseded)
             || changes.iter().any(|change| {
                 change.key == entry.key
                     && (may_differ || (change.operation, &change.value) == (entry.operation, &entry.value))

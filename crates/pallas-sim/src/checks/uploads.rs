@@ -1,6 +1,7 @@
 //! Checks the uploads of attachments (rules A1 to A4).
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -8,8 +9,8 @@ use pallas_codec::entry::{LogEntry, Operation, RecordKey, WriteId};
 use pallas_codec::hash::Hash;
 use pallas_wire::attachment::{ATTACHMENT_CHUNK_BYTES, Attachment, get_progress_id, is_progress_key};
 use pallas_wire::collection::{ATTACHMENT_COLLECTION, CHUNK_COLLECTION};
-use pallas_wire::ids::Epoch;
-use pallas_wire::stripe::{FragmentId, HolderId};
+use pallas_wire::ids::BranchId;
+use pallas_wire::stripe::Stripe;
 
 use crate::environment::{Environment, Situation};
 use crate::violation::Check;
@@ -33,8 +34,8 @@ pub(crate) struct UploadMonitor {
     pub issued: BTreeMap<String, IssuedUpload>,
     /// The write that each cancellation has appended, by upload id.
     pub cancellations: BTreeMap<String, WriteId>,
-    /// The fragments that each write names in the log of each epoch, with their holders.
-    pub named_fragments: BTreeSet<(Epoch, HolderId, FragmentId, WriteId)>,
+    /// The stripe of content that each saved write names in the log of each branch.
+    pub named_stripes: BTreeMap<(BranchId, WriteId), Arc<Stripe>>,
     /// The keys of the chunks in each stripe of content.
     pub stripe_chunks: BTreeMap<Hash, Vec<RecordKey>>,
 }

@@ -122,7 +122,9 @@ impl Scenario<'_> {
         self.wait_until("one branch has the writes of all", |scenario| {
             scenario.provide_space(&mut shortage);
             let branch = scenario.get_branch();
-            devices.iter().all(|&index| scenario.world.devices[index].get_status().epoch.branch() == branch)
+            devices
+                .iter()
+                .all(|&index| scenario.world.devices[index].has_status(|status| status.epoch.branch() == branch))
                 && write_ids.iter().all(|&write_id| scenario.world.history.is_logged(branch, write_id))
         })
     }

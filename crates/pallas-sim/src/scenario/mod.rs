@@ -144,7 +144,9 @@ impl Scenario<'_> {
         let mut shortage = ReportedShortage::default();
         self.wait_until("every write is sealed and has left its outbox", |scenario| {
             scenario.provide_space(&mut shortage);
-            clients.iter().all(|&index| scenario.world.devices[index].get_status().outbox_write_count == 0)
+            clients
+                .iter()
+                .all(|&index| scenario.world.devices[index].has_status(|status| status.outbox_write_count == 0))
         })
     }
 
@@ -212,7 +214,9 @@ impl Scenario<'_> {
         let mut shortage = ReportedShortage::default();
         self.wait_until("every write is saved", |scenario| {
             scenario.provide_space(&mut shortage);
-            clients.iter().all(|&index| scenario.world.devices[index].get_status().pending_write_count == 0)
+            clients
+                .iter()
+                .all(|&index| scenario.world.devices[index].has_status(|status| status.pending_write_count == 0))
         })
     }
 

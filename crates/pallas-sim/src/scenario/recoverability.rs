@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use pallas_codec::entry::WriteId;
 use pallas_wire::ids::Member;
 use pallas_wire::register::RegisterValue;
-use pallas_wire::stripe::HolderId;
+use pallas_wire::stripe::{HolderId, Stripe};
 
 use crate::checks::{History, Monitor, has_voter_quorum};
 use crate::world::DeviceNode;
@@ -34,6 +34,7 @@ impl<'a> Recoverability<'a> {
                 has_voter_quorum(&value.membership, is_present)
                     && value.extents.iter().all(|extent| self.monitor.tail.can_recover(extent, is_present))
                     && self.can_restore_archive(value, devices)
+                    && self.can_restore_content(value, devices)
             })
     }
 
@@ -66,13 +67,25 @@ impl<'a> Recoverability<'a> {
         BTreeSet::from_iter(eligible.map(|node| node.member.device_key)).len() >= MIN_WRITABLE_DEVICE_COUNT
     }
 
-    /// A server talks to either one of two clones, so a fragment counts only if both have it.
     fn can_restore_archive(&self, value: &RegisterValue, devices: &[usize]) -> bool {
+        self.can_decode_stripes(self.monitor.archive.iter_required_stripes(value), devices)
+    }
+
+    /// Returns whether `devices` have the content of the saved writes that `value` has not sealed (rule A3).
+    fn can_restore_content(&self, value: &RegisterValue, devices: &[usize]) -> bool {
+        let branch = value.version().epoch.branch();
+        let unsealed = self.history.get_entries(branch).iter().skip(value.archive.sealed.write.0 as usize);
+        let stripes = unsealed.filter_map(|entry| self.history.uploads.named_stripes.get(&(branch, entry.write_id)));
+        self.can_decode_stripes(stripes.map(|stripe| &**stripe), devices)
+    }
+
+    /// A server talks to either one of two clones, so a fragment counts only if both have it.
+    fn can_decode_stripes<'b>(&self, mut stripes: impl Iterator<Item = &'b Stripe>, devices: &[usize]) -> bool {
         let mut stores = BTreeMap::<HolderId, Vec<_>>::new();
         for node in devices.iter().map(|&index| &self.devices[index]) {
             stores.entry(node.get_holder_id()).or_default().push(&node.storage);
         }
-        self.monitor.archive.iter_required_stripes(value).all(|stripe| {
+        stripes.all(|stripe| {
             let available = stripe.locations.iter().filter(|location| {
                 let id = stripe.get_fragment_id(location.index);
                 stores.get(&location.holder).is_some_and(|copies| copies.iter().all(|storage| storage.has_fragment(id)))

@@ -1,6 +1,6 @@
 //! Attachments that the apps upload, replace, cancel and delete.
 
-use pallas_codec::entry::Operation;
+use pallas_codec::entry::{LogEntry, Operation};
 use pallas_device_core::storage::{Storage, StorageError};
 use pallas_device_core::{ClientError, Device, UploadPart, UploadStep, WriteFilter};
 use pallas_server_core::{Effect, StoreEffect};
@@ -182,10 +182,7 @@ impl World {
                 for admitted in writes {
                     let Some(stripe) = admitted.content.as_ref().map(|reference| &reference.stripe) else { continue };
                     self.monitor.archive.record_stripes(epoch.branch(), &[stripe.content], Vec::new());
-                    let named = stripe.locations.iter().map(|location| {
-                        (*epoch, location.holder, stripe.get_fragment_id(location.index), admitted.write.id)
-                    });
-                    self.history.uploads.named_fragments.extend(named);
+                    self.history.uploads.named_stripes.insert((epoch.branch(), admitted.write.id), stripe.clone());
                 }
             }
             Effect::Send {
@@ -195,12 +192,12 @@ impl World {
                 let Some(value) = self.monitor.register.get_branch_value(epoch.branch()) else { return };
                 let unsealed = self.history.get_entries(epoch.branch()).get(value.archive.sealed.write.0 as usize..);
                 let holder = self.devices[self.network.get_device_index(*connection)].get_holder_id();
-                let deleted =
-                    self.history.uploads.named_fragments.iter().find(|&(own_epoch, own_holder, id, write_id)| {
-                        (own_epoch, *own_holder) == (epoch, holder)
-                            && ids.contains(id)
-                            && unsealed.unwrap_or_default().iter().any(|entry| entry.write_id == *write_id)
-                    });
+                let find_stripe =
+                    |entry: &LogEntry| self.history.uploads.named_stripes.get(&(epoch.branch(), entry.write_id));
+                let deleted = unsealed.unwrap_or_default().iter().filter_map(find_stripe).find(|stripe| {
+                    let mut locations = stripe.locations.iter().filter(|location| location.holder == holder);
+                    locations.any(|location| ids.contains(&stripe.get_fragment_id(location.index)))
+                });
                 let description = format_args!("the content of an unsealed write is deleted: {deleted:?}");
                 self.environment.require(Check::Rule("A2"), deleted.is_none(), description);
             }

@@ -123,8 +123,9 @@ impl DeviceNode {
         self.process.as_ref().map(|process| &process.machine)
     }
 
-    pub fn get_status(&self) -> DeviceStatus {
-        self.machine().expect("a healed device is running").get_status()
+    /// Returns false while the device restarts, as after it has found an earlier damage.
+    pub fn has_status(&self, is_expected: impl FnOnce(DeviceStatus) -> bool) -> bool {
+        self.machine().is_some_and(|machine| is_expected(machine.get_status()))
     }
 
     pub fn create_backup(&mut self, now: Duration) {
