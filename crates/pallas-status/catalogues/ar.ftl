@@ -199,6 +199,9 @@ change_exceeds_space = التعديل على { $record } أكبر من المس�
 later_work_follows = يحتفظ به هذا الجهاز، ويحفظ عمله اللاحق بعده.
 still_uploading = المرفقات التي ما زال رفعها جاريًا: { $count }.
 waiting_on_device = التعديلات المنتظرة على هذا الجهاز: { $count }.
+only_on_device = التعديلات التي لا نسخة لها على جهاز آخر: { $count }.
+all_copied = لكل تعديل منتظر نسخة على جهاز آخر.
+carried_for_others = التعديلات المحفوظة هنا لأجهزة أخرى: { $count }.
 stores_smaller_changes = لم يخزّن الجهاز التعديل الأخير. ما زال يخزّن التعديلات الأصغر.
 check_latest_entries = راجع آخر ما أُدخل عليه.
 

@@ -209,6 +209,15 @@ waiting_on_device = Waiting on this device: { $count ->
         [one] 1 change
        *[other] { $count } changes
     }.
+only_on_device = No other device has a copy of { $count ->
+        [one] 1 change
+       *[other] { $count } changes
+    }.
+all_copied = Another device has a copy of each waiting change.
+carried_for_others = Kept here for other devices: { $count ->
+        [one] 1 change
+       *[other] { $count } changes
+    }.
 stores_smaller_changes = The device did not store the last change. It still stores smaller ones.
 check_latest_entries = Check its latest entries.
 

@@ -190,6 +190,9 @@ still_uploading = Aún subiendo: { $count ->
        *[other] { $count } adjuntos
     }.
 waiting_on_device = En espera en este dispositivo: { change_count }.
+only_on_device = Sin copia en otro dispositivo: { change_count }.
+all_copied = Otro dispositivo tiene una copia de cada cambio en espera.
+carried_for_others = En depósito aquí para otros dispositivos: { change_count }.
 stores_smaller_changes = El dispositivo no almacenó el último cambio. Sigue almacenando los más pequeños.
 check_latest_entries = Revise sus últimas entradas.
 

@@ -190,6 +190,9 @@ still_uploading = Envoi en cours : { $count ->
        *[other] { $count } pièces jointes
     }.
 waiting_on_device = En attente sur cet appareil : { change_count }.
+only_on_device = Sans copie sur un autre appareil : { change_count }.
+all_copied = Un autre appareil a une copie de chaque modification en attente.
+carried_for_others = En dépôt ici pour d’autres appareils : { change_count }.
 stores_smaller_changes = L’appareil n’a pas stocké la dernière modification. Il stocke encore les plus petites.
 check_latest_entries = Vérifiez ses dernières saisies.
 

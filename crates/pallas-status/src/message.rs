@@ -190,6 +190,13 @@ pub enum Detail {
     StillUploading {
         count: u64,
     },
+    OnlyOnDevice {
+        count: u64,
+    },
+    AllCopied,
+    CarriedForOthers {
+        count: u64,
+    },
     WaitingOnDevice {
         count: u64,
     },

@@ -130,6 +130,16 @@ fn add_device_findings(status: &Status, waiting_write: Option<Detail>, mut findi
         if status.pending_writes > 0 {
             first.add_detail(Detail::WaitingOnDevice { count: status.pending_writes });
         }
+        if !status.has_quorum {
+            match status.pending_writes.saturating_sub(status.relay.copied_writes) {
+                0 if status.pending_writes == 0 => {}
+                0 => first.add_detail(Detail::AllCopied),
+                count => first.add_detail(Detail::OnlyOnDevice { count }),
+            }
+            if status.relay.carried_writes > 0 {
+                first.add_detail(Detail::CarriedForOthers { count: status.relay.carried_writes });
+            }
+        }
     }
     if status.is_last_write_too_large {
         findings.push(Finding::new(Headline::ChangeTooLarge).with_details([Detail::StoresSmallerChanges]));

@@ -1,7 +1,8 @@
 //! The link emulator: a UDP relay that carries all packets of one site across its medium.
 //!
 //! Nodes never learn each other's real addresses. A server sends its beacon to the relay, which passes it to each
-//! device from that server's proxy socket; the device dials that socket.
+//! device from that server's proxy socket; the device dials that socket. Devices find each other in the same way, and
+//! their packets cross the medium twice: to the access point, and from it.
 
 #[cfg(test)]
 mod calibration;
@@ -112,7 +113,11 @@ impl Link {
 
     /// Gives `node` a new address, as the other nodes see it. Packets to the old address are lost.
     pub fn change_address(&self, node: NodeId) {
-        self.relay.lock().sockets.close_socket(SocketRole::Proxy(node));
+        let sockets = &mut self.relay.lock().sockets;
+        sockets.close_socket(SocketRole::Proxy(node));
+        if let NodeId::Device(device) = node {
+            sockets.close_socket(SocketRole::PeerProxy(device));
+        }
     }
 
     /// The relay stalls while the returned guard is held.

@@ -127,12 +127,15 @@ fn a_phone_of_another_team_delivers_the_records_and_the_photo_of_a_phone_that_it
     // Each start has a producer of its own.
     start_team_in_field(&mut site, &mut phones[..1]);
     let mut expected = vec![phones[0].node.enqueue_write("PUT", "patients/ana", &json!({"name": "Ana"}))];
+    phones[0].node.wait_for_page_text("No other device has a copy of 1 change.");
     start_team_in_field(&mut site, &mut phones[..2]);
     let photo = Vec::from_iter((0..600_000).map(|_| rand::random::<u8>()));
     let request = phones[0].node.build_request("PUT", "/v1/records/patients/ana/attachments/photo");
     assert_eq!(request.body(photo.clone()).send().unwrap().status(), 202);
     expected.extend(phones[0].register_people(3));
     phones[0].wait_for_copy_count(expected.last().unwrap(), 1);
+    phones[0].node.wait_for_page_text("Another device has a copy of each waiting change.");
+    phones[1].node.wait_for_page_text("Kept here for other devices");
     let write_count = phones[0].node.get_status()["pending_writes"].as_u64().unwrap() as usize;
     phones[0].node.kill();
 

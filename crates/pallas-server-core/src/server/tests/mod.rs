@@ -4,6 +4,7 @@ mod backlogs;
 mod cluster;
 mod connections;
 mod credentials;
+mod custody;
 mod device_node;
 mod erasure;
 mod forced_recovery;

@@ -178,3 +178,26 @@ fn a_device_replaces_its_dead_sockets_and_reports_failing_sends() {
         assert_eq!(get_error(), "null");
     });
 }
+
+/// Requires that devices with the default flags find each other once their server is gone.
+fn copy_write_without_server(blocked_packets: &str) {
+    let (_site, spare, devices) = rebuild_site(&[blocked_packets], "");
+    wait_until("each device has its proof", || {
+        devices.iter().all(|device| device.get_status()["relay"]["has_enrolment_proof"] == true)
+    });
+    drop(spare);
+    let path = format!("/v1/writes/{}", devices[0].enqueue_write("PUT", "notes/offline", &json!({})));
+    wait_until("each other device has a copy", || devices[0].send_get(&path).1["copy_count"] == devices.len() - 1);
+}
+
+#[test]
+#[ignore = "needs user namespaces, iproute2 and nftables"]
+fn devices_find_each_other_by_broadcast() {
+    run_isolated(|| copy_write_without_server(MULTICAST_MATCH));
+}
+
+#[test]
+#[ignore = "needs user namespaces, iproute2 and nftables"]
+fn devices_find_each_other_by_dns_sd() {
+    run_isolated(|| copy_write_without_server(BROADCAST_MATCH));
+}
