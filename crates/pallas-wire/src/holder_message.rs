@@ -170,3 +170,18 @@ impl HolderResponse {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_request_for_rows_and_its_response_keep_their_encoding() {
+        let request = HolderRequest::ReadRows { request_id: 9, ranges: vec![RowRange::new(Hash([7; 32]), 8, 3..5)] };
+        let response = HolderResponse::Rows { request_id: 9, extracts: vec![vec![(4, Bytes::from("rows"))]] };
+        assert_eq!(
+            hex::encode(postcard::to_stdvec(&(request, response)).unwrap()),
+            "0809010707070707080302070901010404726f7773"
+        );
+    }
+}

@@ -1,3 +1,5 @@
+use pallas_codec::erasure::{FRAGMENT_TAG_SIZE, extract_rows};
+use pallas_wire::holder_message::{MAX_ROW_RANGES, RowRange};
 use pallas_wire::ids::Epoch;
 
 use super::*;
@@ -56,4 +58,24 @@ fn an_inventory_is_paged_and_drops_damaged_fragments() {
     assert_eq!(list_page(&mut storage, create_id(0)), (vec![0, 2], Some(create_id(3))));
     assert_eq!(list_page(&mut storage, create_id(3)), (vec![4], None));
     assert_eq!(storage.sum_value_bytes(Table::Fragments), 3 * INVENTORY_PAGE_BYTES as u64 / 2);
+}
+
+#[test]
+fn rows_come_only_from_intact_fragments_that_have_them() {
+    let mut storage = MemoryStorage::default();
+    let fragment: Vec<u8> = (0..128 + FRAGMENT_TAG_SIZE).map(|offset| offset as u8).collect();
+    for index in 0..3 {
+        store_fragment(&mut storage, create_id(index), create_stamp(0), &fragment).unwrap();
+    }
+    storage.corrupt_keys.insert((Table::Fragments, encode_chunk_key(create_id(1), 0)));
+    let range = RowRange::new(create_id(0).stripe, create_id(0).data_count, 31..33);
+    let ranges = [
+        range,
+        RowRange::new(create_id(0).stripe, create_id(0).data_count, 63..65),
+        RowRange::new(create_id(0).stripe, range.data_count + 1, 31..33),
+    ];
+
+    let expected = [0, 2].map(|index| (index, extract_rows(&fragment[..128], 31..33).unwrap().into()));
+    assert_eq!(rows::read_rows(&storage, &ranges), Ok(vec![expected.into(), vec![], vec![]]));
+    assert_eq!(rows::read_rows(&storage, &vec![range; 2 * MAX_ROW_RANGES]).unwrap().len(), MAX_ROW_RANGES);
 }

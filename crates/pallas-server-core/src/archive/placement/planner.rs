@@ -22,6 +22,9 @@ const MAX_COLOCATED_COUNT: usize = 36;
 /// Below this fill level, in percent, a device is chosen by its holder group. Above it, the emptiest goes first.
 const BALANCING_FILL_PERCENT: u64 = 50;
 const FILL_STEP_PERCENT: u64 = 5;
+/// The *range holders* are the stable devices that hold several fragments of every outlined stripe, so that a round of
+/// rule S12 asks few devices.
+const RANGE_HOLDER_COUNT: usize = 12;
 
 /// Returns the index of the group that holds the stripe `hash`. Groups with adjacent indexes share most of their devices.
 pub fn get_holder_group(hash: Hash) -> u8 {
@@ -135,6 +138,23 @@ impl Allocation<'_> {
                 count += 1;
             }
         }
+    }
+
+    /// Gives `device_limit` fragments each to the largest stable devices that have the space.
+    fn fill_range_holders(&mut self, device_limit: usize) {
+        let (devices, required_bytes) = (&*self.devices, device_limit as u64 * self.fragment_bytes);
+        let mut holders = self.candidates.clone();
+        holders.retain(|&index| {
+            devices[index].is_stable && devices[index].balance.get_available_bytes(SpaceUse::Surplus) >= required_bytes
+        });
+        holders.sort_by_key(|&index| {
+            let device = &devices[index];
+            (!device.is_present, device.is_slow, device.balance.capacity_bytes.leading_zeros(), index)
+        });
+        holders.truncate(RANGE_HOLDER_COUNT);
+        let candidates = std::mem::replace(&mut self.candidates, holders);
+        self.fill(|_| true, RANGE_HOLDER_COUNT * device_limit, device_limit);
+        self.candidates = candidates;
     }
 
     /// Adds one fragment each to further devices, until `holder_count` have any.
@@ -253,11 +273,21 @@ impl Planner {
         holder_count >= stripe.min_holder_count().max(target_count - target_count / 12)
     }
 
-    /// Returns n, less the extra fragments that the stable devices hold if they are few.
+    /// Returns how many fragments of `stripe` each range holder gets. The stable devices of a site with few hold several anyway.
+    fn count_range_fragments(&self, stripe: &Stripe) -> usize {
+        if !stripe.has_outline() || self.may_be_colocated() {
+            return 1;
+        }
+        let max_count = usize::from(stripe.data_count) / (RANGE_HOLDER_COUNT - 2 * FAULT_BOUND);
+        (self.layout.get_stable_count(stripe) / RANGE_HOLDER_COUNT).min(max_count).max(1)
+    }
+
+    /// Returns n, less the extra fragments of the range holders, or of the stable devices if they are few.
     pub fn get_target_holder_count(&self, stripe: &Stripe) -> usize {
         let target_count = self.layout.get_target_count(stripe);
         let stable_share = if self.stable_count > 0 { self.layout.get_stable_count(stripe) } else { 0 };
-        (target_count - stable_share.saturating_sub(self.stable_count)).min(self.devices.len())
+        let range_extra_count = RANGE_HOLDER_COUNT * (self.count_range_fragments(stripe) - 1);
+        (target_count - stable_share.saturating_sub(self.stable_count).max(range_extra_count)).min(self.devices.len())
     }
 
     /// Returns what the present devices should hold of `stripe`. It is `None` until half of their margin is gone, while
@@ -312,7 +342,12 @@ impl Planner {
             ((self.width == Width::Spread).then_some(self.layout), self.layout.get_max_count(stripe));
         let is_narrow = self.width == Width::Required && !may_be_colocated;
 
+        let range_fragment_count = self.count_range_fragments(stripe);
+
         let mut allocation = self.start_allocation(stripe, excluded);
+        if range_fragment_count > 1 && stripe.locations.is_empty() {
+            allocation.fill_range_holders(range_fragment_count);
+        }
         if is_narrow {
             let (is_stable, holder_count): (DeviceFilter, _) =
                 (|device| device.is_stable, get_safe_holder_count(data_count));
@@ -367,7 +402,9 @@ impl Planner {
             counts[index] += 1;
         }
         // A holder group is the run of the ring that starts at the group's offset.
-        let ring_start = u64::MAX / u64::from(HOLDER_GROUP_COUNT) * u64::from(get_holder_group(stripe.hash()));
+        // Outlined stripes share one, so that the same devices stand in for absent range holders.
+        let group = if stripe.has_outline() { 0 } else { get_holder_group(stripe.hash()) };
+        let ring_start = u64::MAX / u64::from(HOLDER_GROUP_COUNT) * u64::from(group);
         let mut candidates: Vec<usize> = (0..self.devices.len()).collect();
         candidates.retain(|&index| self.devices[index].is_online && !excluded.contains(&self.devices[index].holder));
         candidates.sort_by_cached_key(|&index| {

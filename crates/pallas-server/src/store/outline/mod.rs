@@ -164,3 +164,37 @@ impl Outline {
         self.indexes.iter().find(|index| index.id == id)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use pallas_codec::entry::{Operation, Outcome};
+    use pallas_wire::index::IndexTerm;
+
+    use super::*;
+
+    const GOLDEN_OUTLINE: &str = "015f28b52ffd20a3b50200f2c4111aa0b539ab1a171ef9eefffa4cb305ffffffe348b1dede24c994023ddf\
+        77a8141aff3d2384ded327262c6b2b595a060e1746db130ad733b8fec01c5fae3426bc80294461082002040004f88178e01a12db5402";
+
+    #[test]
+    fn the_outline_of_release_0_5_is_decoded() {
+        let entries = [("ada", 1), ("ada", 4), ("ada", 5), ("bob", 2)].map(|(id, position)| LogEntry {
+            position: WritePosition(position),
+            write_id: WriteId { producer: ProducerId([6; 12]), sequence: position },
+            device: "tablet".into(),
+            time_ms: 0,
+            key: RecordKey { collection: "patients".into(), id: id.into() },
+            operation: Operation::Put,
+            value: "{}".into(),
+            outcome: Outcome::Applied,
+        });
+        let sections = [2, 1, 1].map(|entry_count| (entry_count, Bytes::from("section")));
+        let mut expected = Outline::new(&entries, &sections, Hash([1; 32]), |_| None).unwrap();
+        let rows = [("ann", 2), ("anna", 0), ("ann", 1)].map(|(term, section)| (IndexTerm(term.into()), section));
+        expected.indexes.push(OutlineIndex::new(Hash([2; 32]), rows.into()));
+
+        let actual = Outline::decode(&hex::decode(GOLDEN_OUTLINE).unwrap()).unwrap();
+
+        assert!(actual == expected);
+        assert_eq!(entries.map(|entry| actual.locate_entry(&entry.key, entry.position)), [0, 0, 1, 2]);
+    }
+}

@@ -87,3 +87,34 @@ fn every_step_keeps_the_entries_and_the_earlier_key_opens_no_new_file() {
     fixture.store.install_segments(&fixture.listings).unwrap();
     fixture.assert_store_matches_model();
 }
+
+#[test]
+fn an_outlined_block_keeps_its_outline_and_names_the_new_stripes_of_its_values() {
+    let (mut fixture, keyring) = (Fixture::new(1), create_keyring());
+    open_store(&mut fixture, &keyring);
+    fixture.store.set_outline_writing(true);
+    fixture.max_block_bytes = 6 << 10;
+    put_chunk(&mut fixture, "a");
+    fixture.apply_random_writes(1600);
+    fixture.seal_tail();
+    let block_count = fixture.list_outlined_stripes().len();
+    let order = RekeyOrder::sign(&create_holder(), [], &[], &mut fixture.rng).unwrap();
+    keyring.open_orders(&[order.clone()].into_iter().collect());
+    assert!(keyring.select_key(order.key_id()));
+    fixture.connect_stripe_source();
+
+    while run_step(&mut fixture, order.key_id()) {}
+
+    let blocks = Vec::from_iter(fixture.list_outlined_stripes().into_iter().map(|(content, _)| content.hash));
+    assert!(block_count > 1 && blocks.len() == block_count);
+    fixture.directory = tempfile::TempDir::new().unwrap();
+    fixture.store = RecordStore::open(&fixture.directory, &keyring).unwrap().into();
+    for hash in fixture.listings[0].stripes.iter().filter(|hash| !blocks.contains(hash)) {
+        fixture.store.ingest_stripe(&fixture.stripes.lock()[hash]).unwrap();
+    }
+    fixture.ingest_outlines();
+    fixture.connect_range_source();
+    fixture.store.install_segments(&fixture.listings).unwrap();
+    assert!(fixture.store.has_remote_blocks());
+    fixture.assert_records_match();
+}

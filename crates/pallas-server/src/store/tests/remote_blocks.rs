@@ -10,7 +10,9 @@ use pallas_server_core::archive::{StripeRange, Urgency};
 use pallas_wire::collection::INDEX_COLLECTION;
 use pallas_wire::index::IndexCondition;
 use pallas_wire::query::{ChangeFilter, Query, QueryError, Selection, SortOrder};
+use pallas_wire::snapshot::SnapshotQuery;
 use pallas_wire::stripe::StripeContent;
+use pallas_wire::totals::{Aggregation, TotalsQuery};
 use parking_lot::Mutex;
 use rand::Rng;
 
@@ -43,21 +45,21 @@ fn create_outlined_fixture(seed: u64) -> Fixture {
 
 impl Fixture {
     /// Lists the stripes with outlines.
-    fn list_outlined_stripes(&self) -> Vec<(StripeContent, Bytes)> {
+    pub(super) fn list_outlined_stripes(&self) -> Vec<(StripeContent, Bytes)> {
         let stripes = self.stripes.lock();
         let hashes = self.listings.iter().flat_map(|listing| &listing.stripes);
         let contents = hashes.map(|&hash| (StripeContent::from_stripe(hash, &stripes[&hash]), stripes[&hash].clone()));
         contents.filter(|(content, _)| content.outline_size > 0).collect()
     }
 
-    fn ingest_outlines(&self) {
+    pub(super) fn ingest_outlines(&self) {
         for (content, stripe) in self.list_outlined_stripes() {
             self.store.ingest_outline(content, &stripe[..content.outline_size as usize]).unwrap();
         }
     }
 
     /// Has the store's requests for sections answered at once.
-    fn connect_range_source(&self) {
+    pub(super) fn connect_range_source(&self) {
         let (store, stripes) = (Arc::downgrade(&self.store), self.stripes.clone());
         self.store.set_range_source(move |ranges, _| {
             let sections = ranges.into_iter().map(|range| (range, read_range(&stripes.lock()[&range.hash], range)));
@@ -124,9 +126,12 @@ fn assert_is_pending<T>(read: impl FnOnce() -> Result<T, StoreError>) {
 fn answers_match_the_model_before_during_and_after_the_copy() {
     for seed in 0..3 {
         let mut fixture = create_outlined_fixture(seed);
+        let collections_query = Query::Collections { after: None, limit: 100 };
+        let expected_collections = fixture.run_query(collections_query.clone());
         fixture.restore_on_demand(|hash| seed == 0 || hash.0[0] % 3 > 0);
         fixture.assert_records_match();
         fixture.assert_lists_match();
+        assert_eq!(fixture.run_query(collections_query.clone()), expected_collections);
         assert_indexes_match_model(&fixture);
         fixture.apply_random_writes(200);
         fixture.seal_tail();
@@ -152,6 +157,7 @@ fn every_query_fails_until_it_has_its_data_and_then_gives_the_whole_answer() {
     let (key, after, limit, filter) = (create_key("patients", "p-1é"), WritePosition(5), 1000, ChangeFilter::default());
     let (collection, prefix, order) = ("patients".to_owned(), "p-1".to_owned(), SortOrder::Descending);
     let (name, condition) = ("name".to_owned(), IndexCondition::Prefix("an".into()));
+    let aggregation = Aggregation { group_by: Some("name".into()), sum_fields: vec!["count".into()] };
     let queries = [
         Query::Get { key: key.clone() },
         Query::History { key, after, limit },
@@ -160,10 +166,15 @@ fn every_query_fails_until_it_has_its_data_and_then_gives_the_whole_answer() {
         Query::Receipt(fixture.receipts[700].write_id),
         Query::Changes { filter: filter.clone(), after, limit },
         Query::Conflicts { filter, after, limit },
-        Query::Updates { selection: Selection::Prefix { collection, prefix }, after, limit },
-        Query::Updates { selection: Selection::Index { name, condition }, after, limit },
+        Query::Totals(TotalsQuery { name: name.clone(), condition: condition.clone(), aggregation }.into()),
     ];
-    for query in queries {
+    let selections = [Selection::Prefix { collection, prefix }, Selection::Index { name, condition }];
+    let subscription_queries = selections.into_iter().flat_map(|selection| {
+        let query = SnapshotQuery { selection: selection.clone(), since: None, after: None, limit, size_limits: None };
+        let changed_query = Query::Snapshot(SnapshotQuery { since: Some(after), ..query.clone() }.into());
+        [Query::Updates { selection, after, limit }, Query::Snapshot(query.into()), changed_query]
+    });
+    for query in queries.into_iter().chain(subscription_queries) {
         fixture.rebuild_store();
         let expected = (fixture.run_query(query.clone()), fixture.store.list_last_writes());
         fixture.restore_on_demand(|_| true);
