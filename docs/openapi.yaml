@@ -396,6 +396,37 @@ paths:
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Totals"}}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/schemas:
+    get:
+      operationId: listSchemas
+      summary: List the JSON Schemas that this device applies
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/SchemaPage"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/schemas/{collection}:
+    parameters:
+      - $ref: "#/components/parameters/collection"
+    put:
+      operationId: defineSchema
+      summary: Declare or replace the JSON Schema of a collection
+      parameters:
+        - $ref: "#/components/parameters/wait"
+        - $ref: "#/components/parameters/timeout_ms"
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Object"}}}}
+      responses:
+        "200": {$ref: "#/components/responses/Write"}
+        "202": {$ref: "#/components/responses/Pending"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: dropSchema
+      summary: Remove the JSON Schema of a collection
+      parameters:
+        - $ref: "#/components/parameters/wait"
+        - $ref: "#/components/parameters/timeout_ms"
+      responses:
+        "200": {$ref: "#/components/responses/Write"}
+        "202": {$ref: "#/components/responses/Pending"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/subscriptions:
     get:
       operationId: listSubscriptions
@@ -618,6 +649,7 @@ components:
       type: object
       required: [error, message]
       properties:
+        member: {type: string, description: "The dotted path that breaks a schema, or empty for the whole record."}
         error:
           type: string
           enum:
@@ -815,6 +847,19 @@ components:
         source: {$ref: "#/components/schemas/Source"}
         position: {type: integer, format: int64}
         complete: {$ref: "#/components/schemas/Complete"}
+    SchemaPage:
+      type: object
+      required: [items, next]
+      properties:
+        items:
+          type: array
+          items:
+            type: object
+            required: [collection, schema]
+            properties:
+              collection: {type: string}
+              schema: {$ref: "#/components/schemas/Object"}
+        next: {type: "null"}
     Selection:
       type: object
       properties:

@@ -10,6 +10,9 @@ use crate::storage::StorageError;
 pub enum ClientError {
     #[error("{0}")]
     InvalidRequest(String),
+    /// `member` is a dotted path, which is empty for the whole record.
+    #[error("{message}")]
+    SchemaViolation { member: String, message: String },
     #[error("{0}")]
     NotFound(String),
     #[error("the request has {actual} {unit}, but the limit is {limit}; split it")]
@@ -54,9 +57,10 @@ impl ClientError {
     /// Returns the error's stable name, which the HTTP API and the bindings report.
     pub fn get_code(&self) -> &'static str {
         match self {
-            Self::InvalidRequest(_) | Self::UploadCompleted(_) | Self::Query(QueryError::Invalid(_)) => {
-                "invalid_request"
-            }
+            Self::InvalidRequest(_)
+            | Self::SchemaViolation { .. }
+            | Self::UploadCompleted(_)
+            | Self::Query(QueryError::Invalid(_)) => "invalid_request",
             Self::NotFound(_) | Self::Query(QueryError::UnknownIndex(_)) => "not_found",
             Self::TooLarge { .. } => "too_large",
             Self::StorageFull | Self::SiteFull { .. } | Self::Storage(StorageError::Full) => "storage_full",
@@ -84,6 +88,7 @@ impl ClientError {
             | Self::StorageFull
             | Self::SiteFull { .. } => true,
             Self::InvalidRequest(_)
+            | Self::SchemaViolation { .. }
             | Self::UploadCompleted(_)
             | Self::NotFound(_)
             | Self::TooLarge { .. }

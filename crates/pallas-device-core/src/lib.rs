@@ -259,6 +259,14 @@ impl Device {
         (self.client.ages.now, self.client.ages.time_ms) = (now, time_ms);
     }
 
+    /// Returns the JSON Schemas that this device applies, by collection.
+    pub fn list_schemas(
+        &self,
+        storage: &dyn Storage,
+    ) -> Result<std::collections::BTreeMap<String, bytes::Bytes>, StorageError> {
+        self.client.list_schemas(storage)
+    }
+
     pub fn list_subscriptions(&self) -> Vec<SubscriptionStatus> {
         self.client.list_subscriptions()
     }

@@ -10,6 +10,7 @@ mod logs;
 mod options;
 mod reads;
 mod scalars;
+mod schemas;
 mod writes;
 
 uniffi::setup_scaffolding!("pallas");

@@ -60,6 +60,9 @@ async def write_online(device: pallas.Device) -> None:
     assert await wait_for_outcome(device, write_id) == Outcome.APPLIED
     await assert_raises("InvalidRequest", device.put("patients", "p-2", "{"))
     await assert_raises("InvalidRequest", device.get_receipt("not a write id"))
+    await device.define_schema("stock", '{"properties":{"count":{"minimum":0}}}')
+    assert list(await device.list_schemas()) == ["stock"]
+    await assert_raises("InvalidRequest", device.put("stock", "zinc", '{"count":-1}'))
     await device.subscribe("stock", pallas.Selection.PREFIX(collection="stock", prefix=""))
     while (await device.list_subscriptions())[0].position is None:
         await asyncio.sleep(0.05)

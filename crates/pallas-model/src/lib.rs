@@ -7,3 +7,4 @@ pub mod execution;
 pub mod index;
 pub mod panic_guard;
 pub mod record;
+pub mod schema;

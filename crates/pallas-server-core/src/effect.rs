@@ -138,6 +138,8 @@ pub enum StoreEvent {
         last_writes: Vec<WriteId>,
         erasures: ErasureIndex,
         enrolments: Vec<Enrolment>,
+        /// The position of the last write to a schema, or 0.
+        schema_position: WritePosition,
     },
     /// One receipt for each write of an `Apply`, in order.
     Applied(Vec<Receipt>),

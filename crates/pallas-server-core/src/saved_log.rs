@@ -7,9 +7,9 @@ use pallas_codec::entry::{LogEntry, Outcome, WriteId, WritePosition};
 use pallas_model::erasure::ErasureIndex;
 use pallas_model::record::create_entries;
 use pallas_wire::client_message::{ReadAnswer, ReadRequest};
-use pallas_wire::collection::ENROLMENT_COLLECTION;
+use pallas_wire::collection::{ENROLMENT_COLLECTION, SCHEMA_COLLECTION};
 use pallas_wire::identity::Access;
-use pallas_wire::query::{MAX_PAGE_ITEMS, Query, QueryAnswer, QueryResult, SortOrder};
+use pallas_wire::query::{ChangeFilter, MAX_PAGE_ITEMS, Query, QueryAnswer, QueryResult, SortOrder};
 use pallas_wire::system_record::Enrolment;
 use pallas_wire::write::{AdmittedWrite, Receipt, Write};
 
@@ -85,7 +85,8 @@ pub fn run_store_effect<Log: SavedLog>(log: &mut Log, effect: StoreEffect) -> Re
             log.fetch_versions(&writes)?;
             replay_writes(log, WritePosition(sealed.0 + 1), &writes, &outcomes)?;
             let (last_writes, erasures) = (log.list_last_writes(), log.get_erasures());
-            StoreEvent::TailRestored { last_writes, erasures, enrolments: list_enrolments(log)? }
+            let (enrolments, schema_position) = (list_enrolments(log)?, find_schema_position(log)?);
+            StoreEvent::TailRestored { last_writes, erasures, enrolments, schema_position }
         }
         StoreEffect::Apply { first_position, writes } => {
             StoreEvent::Applied(log.apply_writes(first_position, &writes)?)
@@ -179,6 +180,21 @@ fn list_enrolments<Log: SavedLog>(log: &Log) -> Result<Vec<Enrolment>, Log::Erro
         if after.is_none() {
             return Ok(enrolments);
         }
+    }
+}
+
+fn find_schema_position<Log: SavedLog>(log: &Log) -> Result<WritePosition, Log::Error> {
+    let (mut last_position, mut after) = Default::default();
+    loop {
+        let filter = ChangeFilter { collection: Some(SCHEMA_COLLECTION.into()), ..ChangeFilter::default() };
+        let query = Query::Changes { filter, after, limit: MAX_PAGE_ITEMS };
+        let request = ReadRequest { read_id: 0, query, producers: Vec::new(), allow_stale: true };
+        let Ok(QueryResult::Entries(page)) = log.answer_read(&request, &Access::default())?.result else {
+            unreachable!("a query of changes has a page as its result");
+        };
+        last_position = page.items.last().map_or(last_position, |entry| entry.position);
+        let Some(next) = page.next else { return Ok(last_position) };
+        after = next;
     }
 }
 

@@ -245,6 +245,8 @@ pub enum ClientReply {
     Snapshot(u64, SnapshotReply),
     /// From release 0.5.
     Custody(CustodyReply),
+    /// No schema has changed after this position (rule W10). A site that never had one may omit it. From release 0.5.
+    SchemasChanged(WritePosition),
 }
 
 /// How often a device on a congested link may start an *exchange*, in which it sends all its waiting requests together.

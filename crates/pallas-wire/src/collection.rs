@@ -3,6 +3,9 @@
 /// Holds one [`crate::index::IndexDefinition`] per secondary index, under the name of the index.
 pub const INDEX_COLLECTION: &str = "_indexes";
 
+/// Holds the JSON Schema of a collection, under its name.
+pub const SCHEMA_COLLECTION: &str = "_schemas";
+
 /// Holds one record per attachment, which describes it.
 pub const ATTACHMENT_COLLECTION: &str = "_attachments";
 
@@ -27,10 +30,10 @@ pub const ORIGIN_COLLECTION: &str = "_salvage_origins";
 /// A scan of changes omits these collections unless it names one.
 pub const UNLISTED_COLLECTIONS: [&str; 3] = [CHUNK_COLLECTION, ORIGIN_COLLECTION, PLACEHOLDER_COLLECTION];
 
-/// Returns whether `collection` holds the records, attachments or index definitions of apps, which can move to another site.
+/// Returns whether `collection` holds the records, attachments, index definitions or schemas of apps, which can move to another site.
 pub fn is_portable_collection(collection: &str) -> bool {
     !is_reserved_collection(collection)
-        || matches!(collection, INDEX_COLLECTION | ATTACHMENT_COLLECTION | CHUNK_COLLECTION)
+        || matches!(collection, INDEX_COLLECTION | SCHEMA_COLLECTION | ATTACHMENT_COLLECTION | CHUNK_COLLECTION)
 }
 
 /// Returns the collection whose permissions apply to `key`. The id of an attachment or of one of its chunks starts

@@ -24,6 +24,7 @@ mod read_queue;
 mod reads;
 mod reconciliation;
 mod release;
+mod schemas;
 mod site_space;
 mod snapshots;
 mod subscriber;
@@ -61,6 +62,7 @@ use self::position_bounds::PositionBounds;
 use self::progress::UploadProgress;
 use self::reads::Reads;
 use self::release::WriteRelease;
+use self::schemas::Schemas;
 use self::snapshots::Snapshots;
 use self::subscription_reads::SubscriptionRead;
 use self::totals::LocalTotals;
@@ -114,6 +116,7 @@ pub struct Client {
     /// Set if the current session's server is of release 0.4.
     legacy_server: Option<LegacyServer>,
     erasure_poll: ErasurePoll,
+    schemas: Schemas,
     pub events: VecDeque<Event>,
     /// Computed by [`Self::collect_requests`].
     pub next_deadline: Option<Instant>,
@@ -146,6 +149,7 @@ impl Client {
             full_outbox_start: None,
             is_last_write_too_large: false,
             erasure_poll: ErasurePoll::default(),
+            schemas: Schemas::load(storage)?,
             reads: Reads::default(),
             unprepared_reads: VecDeque::new(),
             app_reads: BTreeMap::new(),
@@ -214,12 +218,14 @@ impl Client {
         self.release = None;
         self.abandon_reads(storage)?;
         self.subscriptions.end_session();
+        self.schemas.end_session();
         (self.following, self.held_receipts) = Default::default();
         let Some(epoch) = epoch else { return Ok(()) };
         // A forced recovery may have dropped writes that the cache includes, and reuses their positions.
         if self.outbox.set_generation(storage, epoch)? {
             self.cache.clear_entries(storage)?;
             self.position_bounds.start_generation(storage)?;
+            self.schemas.start_generation(storage)?;
             hidden_attachments::clear_retained_deletions(storage)?;
             self.missing_writes = MissingWrites::start_generation(storage, &self.outbox)?;
             self.overlay = Overlay::default();
@@ -283,6 +289,7 @@ impl Client {
             }
             // The relay handles it.
             ClientReply::Custody(_) => {}
+            ClientReply::SchemasChanged(position) => self.schemas.record_announcement(position),
             ClientReply::SalvagePending => self.missing_writes.record_pending_salvage(),
             ClientReply::StoreTagShared(store_tag) => self.outbox.replace_store_tag(storage, store_tag)?,
             ClientReply::AskUntaggedProducers(store_tag) => {
@@ -372,6 +379,7 @@ impl Client {
             .into_iter()
             .flatten()
             .chain(inquiry_deadline)
+            .chain(self.poll_schemas(now))
             .chain((has_unprepared_read || has_local_totals || self.cache.is_scanning()).then_some(now))
             .chain(subscription_read_deadline)
             .min();

@@ -46,6 +46,7 @@ pub(super) enum Purpose {
     Fetch(ReadId),
     Subscription,
     Erasures,
+    Schemas,
     /// Gets a record that the held receipts wait for.
     Receipts,
 }
@@ -108,7 +109,7 @@ impl Client {
         let read_id = self.reads.allocate_id();
         let allow_stale = match purpose {
             Purpose::App(id) | Purpose::Fetch(id) => self.app_reads[&id].allows_stale(),
-            Purpose::Subscription | Purpose::Erasures | Purpose::Receipts => false,
+            Purpose::Subscription | Purpose::Erasures | Purpose::Schemas | Purpose::Receipts => false,
         };
         if self.session.is_some() {
             let (query, producers) = (query.clone(), self.outbox.list_unreleased_producers());
@@ -146,11 +147,14 @@ impl Client {
         sent: SentRead,
         reply: Result<ReadAnswer, ReadRefusal>,
     ) -> Result<(), StorageError> {
+        if sent.purpose == Purpose::Schemas {
+            return self.handle_schema_page(now, storage, reply);
+        }
         let observation =
             reply.map_err(ClientError::from).and_then(|answer| self.observe_answer(storage, &sent, answer));
         match (sent.purpose, ClientError::split_storage_error(observation)?) {
             (Purpose::Erasures, Ok(Some(observation))) => self.apply_erasures(storage, observation),
-            (Purpose::Erasures, _) => Ok(()),
+            (Purpose::Erasures | Purpose::Schemas, _) => Ok(()),
             (Purpose::Receipts, observation) => self.finish_receipt_fetch(now, storage, observation.ok().flatten()),
             (Purpose::Subscription, observation) => {
                 self.handle_subscription_answer(now, storage, sent_id, &sent.query, observation).map(drop)

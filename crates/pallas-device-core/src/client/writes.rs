@@ -40,6 +40,7 @@ impl Client {
         {
             return Ok(write_id);
         }
+        self.check_schemas(storage, &changes)?;
         let has_unknown_read_versions = self.fill_read_versions(storage, &mut changes)?;
         let seen_attachments = self.list_seen_attachments(storage, &changes)?;
         let mut context = WriteContext { seen_attachments, has_unknown_read_versions, ..self.outbox.create_context() };

@@ -15,6 +15,7 @@ mod power_loss;
 mod read_marks;
 mod reads;
 mod reports;
+mod schemas;
 mod snapshots;
 mod subscriptions;
 mod upgrades;

@@ -7,6 +7,7 @@ mod feeds;
 mod findings;
 mod indexes;
 mod reads;
+mod schemas;
 #[cfg(test)]
 mod tests;
 mod uploads;

@@ -28,9 +28,19 @@ impl Decimal {
     }
 
     pub fn checked_add(self, other: Self) -> Option<Self> {
+        let (left, right) = self.align_mantissas(other)?;
+        Some(Self { mantissa: left.checked_add(right)?, scale: self.scale.max(other.scale) })
+    }
+
+    pub fn is_multiple_of(self, divisor: Self) -> bool {
+        self.align_mantissas(divisor).and_then(|(number, divisor)| number.checked_rem(divisor)) == Some(0)
+    }
+
+    /// Returns both mantissas at the higher scale.
+    fn align_mantissas(self, other: Self) -> Option<(i128, i128)> {
         let scale = self.scale.max(other.scale);
         let align = |number: Self| shift_left(number.mantissa, scale - number.scale);
-        Some(Self { mantissa: align(self)?.checked_add(align(other)?)?, scale })
+        align(self).zip(align(other))
     }
 }
 

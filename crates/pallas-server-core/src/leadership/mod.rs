@@ -385,7 +385,8 @@ impl Leadership {
 
     pub fn on_store_event(&mut self, context: &mut Context, event: StoreEvent) {
         match (event, &mut self.phase) {
-            (StoreEvent::TailRestored { last_writes, erasures, enrolments }, _) => {
+            (StoreEvent::TailRestored { last_writes, erasures, enrolments, schema_position }, _) => {
+                self.notices.raise_schema_position(context, &self.roster, schema_position);
                 self.start_serving(context, &last_writes, erasures, &enrolments)
             }
             (StoreEvent::BundleDecoded { position, writes }, Phase::RestoringArchive(tail)) => match writes {
@@ -395,6 +396,7 @@ impl Leadership {
             (StoreEvent::Applied(receipts), Phase::Serving(service)) => {
                 if let Some(position) = service.on_applied(context, &self.roster, receipts) {
                     self.notices.raise_erased_position(context, &self.roster, service.get_erased_position());
+                    self.notices.raise_schema_position(context, &self.roster, service.schema_position);
                     self.notices.raise_saved_position(context, &self.roster, position);
                     self.apply_salvaged_enrolments(context);
                 }

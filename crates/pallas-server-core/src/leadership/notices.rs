@@ -1,13 +1,14 @@
 //! Telling devices the site's state. An idle device hears nothing while that state stays the same.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem::discriminant;
 use std::sync::Arc;
 use std::time::Duration;
 
 use pallas_codec::entry::WritePosition;
 use pallas_wire::client_message::{ClientReply, RestoreProgress, SiteNotice, SiteSpace, SiteState};
+use pallas_wire::compatibility::Release;
 use pallas_wire::ids::ConnectionId;
 use pallas_wire::time::Instant;
 
@@ -61,6 +62,10 @@ pub struct Notices {
     uninformed_connections: Vec<ConnectionId>,
     /// When the link will have carried the first writes of the devices that have been told.
     link_busy_until: Instant,
+    /// No schema has changed after it (rule W10).
+    schema_position: WritePosition,
+    /// The connections that have been told that position.
+    schema_recipients: BTreeSet<ConnectionId>,
 }
 
 impl Notices {
@@ -82,6 +87,8 @@ impl Notices {
             last_broadcast_space: None,
             uninformed_connections: Vec::new(),
             link_busy_until: now,
+            schema_position: WritePosition::default(),
+            schema_recipients: BTreeSet::new(),
         }
     }
 
@@ -92,6 +99,28 @@ impl Notices {
     pub fn send_notice(&mut self, context: &mut Context, roster: &Roster, connection: ConnectionId) {
         self.current.number += 1;
         roster.send_reply(context, connection, ClientReply::Notice(self.current));
+        self.send_schema_position(context, roster, connection);
+    }
+
+    /// Before the site is serving, the devices learn `position` together with that state.
+    pub fn raise_schema_position(&mut self, context: &mut Context, roster: &Roster, position: WritePosition) {
+        if position > self.schema_position {
+            self.schema_position = position;
+            self.schema_recipients.clear();
+            roster
+                .iter_connections()
+                .for_each(|(connection, _)| self.send_schema_position(context, roster, connection));
+        }
+    }
+
+    fn send_schema_position(&mut self, context: &mut Context, roster: &Roster, connection: ConnectionId) {
+        if self.schema_position.0 > 0
+            && self.current.state == SiteState::Serving
+            && context.sessions.get(&connection).is_some_and(|session| session.peer.release >= Release::V0_5)
+            && self.schema_recipients.insert(connection)
+        {
+            roster.send_reply(context, connection, ClientReply::SchemasChanged(self.schema_position));
+        }
     }
 
     /// Tells every device of a new state or a large change of `space`, and of restore progress at intervals.
@@ -205,6 +234,7 @@ impl Notices {
     pub fn remove_connection(&mut self, connection: ConnectionId) {
         self.saved_watches.0.remove(&connection);
         self.sealed_watches.0.remove(&connection);
+        self.schema_recipients.remove(&connection);
     }
 }
 

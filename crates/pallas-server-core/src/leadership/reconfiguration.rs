@@ -347,6 +347,7 @@ impl Leadership {
         self.notices.raise_sealed_position(context, &self.roster, value.archive.sealed.write);
         if let Phase::Serving(service) = &mut self.phase {
             service.on_sealed(value.archive.sealed);
+            self.notices.raise_schema_position(context, &self.roster, service.schema_position);
         }
     }
 

@@ -43,6 +43,7 @@ use pallas_codec::signing::PublicKey;
 use pallas_model::erasure::ErasureIndex;
 use pallas_wire::airtime::ByteCost;
 use pallas_wire::client_message::{ClientReply, ClientRequest, SiteSpace};
+use pallas_wire::collection::SCHEMA_COLLECTION;
 use pallas_wire::erasure::{BranchPosition, InformedWrites};
 use pallas_wire::identity::{Peer, RevocationList};
 use pallas_wire::ids::{BatchPosition, BranchId, ConnectionId, LogPoint};
@@ -102,6 +103,7 @@ struct UnappliedBatch {
     raw_bytes: u64,
     record_bytes: u64,
     is_sealable: bool,
+    changes_schema: bool,
 }
 
 #[derive(Debug)]
@@ -123,6 +125,8 @@ pub(crate) struct Service {
     pub reads: Reads,
     pub push: Push,
     pub salvage: Salvage,
+    /// The end of the last batch or import of this epoch that may have changed a schema, or 0.
+    pub schema_position: WritePosition,
     log: LogBuilder,
     budget: SpaceBudget,
     /// The batch with the first chunk of the newest large write.
@@ -180,6 +184,7 @@ impl Service {
             reads: Reads::default(),
             push: Push::default(),
             salvage: Salvage::start(context, roster, value),
+            schema_position: WritePosition::default(),
             log: LogBuilder::new(tail.restore_point),
             budget,
             first_chunk_position: BatchPosition::default(),
@@ -581,7 +586,9 @@ impl Service {
             return;
         }
         let (raw_bytes, record_bytes) = (measure_raw_bytes(&writes), measure_record_bytes(&writes));
-        self.unapplied.push_back(UnappliedBatch { end, raw_bytes, record_bytes, is_sealable });
+        let mut changes = writes.iter().flat_map(|admitted| &admitted.write.changes);
+        let changes_schema = changes.any(|change| change.key.collection == SCHEMA_COLLECTION);
+        self.unapplied.push_back(UnappliedBatch { end, raw_bytes, record_bytes, is_sealable, changes_schema });
         let position_count: u64 = writes.iter().map(|admitted| admitted.write.position_count()).sum();
         let effect = StoreEffect::Apply { first_position: WritePosition(end.write.0 - position_count + 1), writes };
         context.emit_effect(Effect::Store { epoch: roster.epoch(), effect });
@@ -594,7 +601,11 @@ impl Service {
         roster: &Roster,
         receipts: Vec<Receipt>,
     ) -> Option<WritePosition> {
-        let UnappliedBatch { end, raw_bytes, record_bytes, is_sealable } = self.unapplied.pop_front()?;
+        let UnappliedBatch { end, raw_bytes, record_bytes, is_sealable, changes_schema } =
+            self.unapplied.pop_front()?;
+        if changes_schema {
+            self.schema_position = end.write;
+        }
         self.last_progress_at = context.now;
         self.outcomes.record_receipts(&receipts);
         self.salvage.record_receipts(context, &receipts);
@@ -630,6 +641,7 @@ impl Service {
         if sealed.write > self.log.end().write {
             self.log = LogBuilder::new(LogPoint { write: sealed.write, ..self.log.end() });
             self.budget.on_import();
+            self.schema_position = sealed.write;
         }
     }
 

@@ -6,7 +6,9 @@ use pallas_codec::entry::RecordKey;
 use serde::{Deserialize, Serialize};
 
 use crate::attachment::is_progress_key;
-use crate::collection::{ERASURE_COLLECTION, INDEX_COLLECTION, RESOLVED_CONFLICT_COLLECTION, get_owning_collection};
+use crate::collection::{
+    ERASURE_COLLECTION, INDEX_COLLECTION, RESOLVED_CONFLICT_COLLECTION, SCHEMA_COLLECTION, get_owning_collection,
+};
 
 /// The hexadecimal digits of 128 random bits.
 const UPLOAD_ID_LENGTH: usize = 32;
@@ -68,11 +70,13 @@ impl Access {
         self.write.contains(collection)
     }
 
-    /// Placeholders (rule W3), index definitions and the markers of resolutions and erasures hold no record data, so every
-    /// device may read them.
+    /// Placeholders (rule W3), index definitions, schemas and the markers of resolutions and erasures hold no record data,
+    /// so every device may read them.
     pub fn can_read_key(&self, key: &RecordKey) -> bool {
-        matches!(&*key.collection, "" | INDEX_COLLECTION | RESOLVED_CONFLICT_COLLECTION | ERASURE_COLLECTION)
-            || self.can_read(get_owning_collection(key))
+        matches!(
+            &*key.collection,
+            "" | INDEX_COLLECTION | SCHEMA_COLLECTION | RESOLVED_CONFLICT_COLLECTION | ERASURE_COLLECTION
+        ) || self.can_read(get_owning_collection(key))
     }
 
     /// Returns whether the role may read the one record under `key`. A writer may thus resume an upload, whose random id

@@ -12,11 +12,14 @@ pub struct ApiError {
     status: StatusCode,
     error: &'static str,
     message: String,
+    /// The member that breaks a schema.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    member: Option<String>,
 }
 
 impl ApiError {
     pub fn new(status: StatusCode, error: &'static str, message: impl Into<String>) -> Self {
-        Self { status, error, message: message.into() }
+        Self { status, error, message: message.into(), member: None }
     }
 
     pub fn from_invalid_request(cause: impl ToString) -> Self {
@@ -34,7 +37,8 @@ impl From<ClientError> for ApiError {
             "storage_full" => StatusCode::INSUFFICIENT_STORAGE,
             _ => StatusCode::SERVICE_UNAVAILABLE,
         };
-        Self::new(status, error.get_code(), error.to_string())
+        let member = if let ClientError::SchemaViolation { member, .. } = &error { Some(member.clone()) } else { None };
+        Self { member, ..Self::new(status, error.get_code(), error.to_string()) }
     }
 }
 

@@ -10,6 +10,7 @@ mod host;
 mod indexes;
 mod reads;
 mod representation;
+mod schemas;
 mod writes;
 
 use std::net::SocketAddr;
@@ -54,6 +55,8 @@ pub fn create_router(device: Device, data_directory: &Path, access: AccessArgume
         .route("/v1/indexes/{name}", put(indexes::define_index).delete(indexes::drop_index))
         .route("/v1/indexes/{name}/records", get(indexes::query_index))
         .route("/v1/indexes/{name}/totals", get(indexes::compute_totals))
+        .route("/v1/schemas", get(schemas::list_schemas))
+        .route("/v1/schemas/{collection}", put(schemas::define_schema).delete(schemas::drop_schema))
         .route("/v1/subscriptions", get(indexes::list_subscriptions))
         .route(
             "/v1/subscriptions/{name}",

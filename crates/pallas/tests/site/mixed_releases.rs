@@ -200,7 +200,7 @@ fn new_site_has_the_current_format_level_and_admits_previous_devices() {
 
 #[test]
 #[ignore = "needs PALLAS_PREVIOUS"]
-fn the_previous_release_refuses_an_index_on_several_fields() {
+fn the_previous_release_refuses_an_index_on_several_fields_and_works_beside_a_schema() {
     let definition = json!({"collection": "visits", "field": ["ward", "key"]});
     let assert_refused = |(code, error): (u16, Value), expected: &str| {
         assert!(code == 400 && error["message"].as_str().unwrap().contains(expected), "{code} {error}");
@@ -208,10 +208,13 @@ fn the_previous_release_refuses_an_index_on_several_fields() {
     let (mut site, _primary) = MixedSite::start(Release::Previous, Release::Current);
     site.save_and_read_records();
     assert_refused(site.devices[0].send_request("PUT", "/v1/indexes/list", &definition), "pallas site upgrade");
+    let schema = json!({"required": ["key"]});
+    assert_refused(site.devices[0].send_request("PUT", "/v1/schemas/visits", &schema), "pallas site upgrade");
 
     let (mut site, _primary) = MixedSite::start(Release::Current, Release::Current);
     site.site.program = Release::Previous.get_program();
     site.devices.push(site.site.start_device(""));
+    assert_eq!(site.devices[0].send_request("PUT", "/v1/schemas/visits", &schema).0, 202);
     site.save_and_read_records();
     assert_eq!(site.devices[0].send_request("PUT", "/v1/indexes/list?wait=saved", &definition).0 / 100, 2);
     let query_index = |device: &Node| device.retry_get("/v1/indexes/list/records");

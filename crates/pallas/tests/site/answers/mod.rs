@@ -5,6 +5,7 @@ mod conflicts;
 mod large_edits;
 mod lists;
 mod reports;
+mod schemas;
 
 use serde_json::{Value, json};
 
