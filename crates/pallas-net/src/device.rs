@@ -244,7 +244,7 @@ impl Dialer {
             tokio::select! {
                 Ok(()) = modes.changed() => self.enter_mode(*modes.borrow_and_update()),
                 () = self.discovery.network_change.notified() => self.handle_network_change(),
-                () = tokio::time::sleep_until(self.next_probe_time), if is_probing => self.send_probes(),
+                () = tokio::time::sleep_until(self.next_probe_time), if is_probing => self.send_due_probes(),
                 () = tokio::time::sleep_until(silence_check_time), if self.mode == DiscoveryMode::Voter => {
                     silence_check_time = self.probe_if_silent();
                 }
@@ -308,6 +308,20 @@ impl Dialer {
             self.bound.socket.send_packet(&probe, (subnet.broadcast_ip(), DEFAULT_SERVER_PORT).into(), None);
         }
         self.next_broadcast_time = Instant::now() + self.mode_start_time.elapsed().min(MAX_BROADCAST_INTERVAL);
+    }
+
+    /// Among hidden stations, a probe for any address must wait for a window, or for the end of a dial.
+    fn send_due_probes(&mut self) {
+        let (now, is_hidden) = (Instant::now(), self.bound.socket.link_state.lock().had_hidden_stations);
+        let get_dial_time = || self.bound.socket.link_state.lock().get_dial_gate().get_send_time(now);
+        let send_time = self.table.get_certified_send_time(now).unwrap_or_else(get_dial_time);
+        if is_hidden && !self.grants.is_empty() {
+            self.schedule_probes();
+        } else if is_hidden && send_time > Instant::now() {
+            self.next_probe_time = send_time;
+        } else {
+            self.send_probes();
+        }
     }
 
     fn send_probes(&mut self) {
@@ -466,20 +480,27 @@ impl Dialer {
                         .await
             {
                 tokio::time::sleep_until(first_start).await;
-                slotted_flights = Some(HandshakeGate::new(&socket, address).send_flights(second_start));
+                slotted_flights = Some((HandshakeGate::new(&socket, address), second_start));
             }
             // The certificate chain identifies the server, so the name is neither sent nor checked.
             let Ok(connecting) = quic.connect_with(config, address, "pallas") else {
                 return (address, Progress::Ended(DialOutcome::REFUSED));
             };
-            OptionFuture::from(slotted_flights).await;
-            let progress = match tokio::time::timeout(timeout, connecting).await {
-                Ok(Ok(connection)) => Progress::Established(connection),
-                Ok(Err(error)) => {
+            let result = match slotted_flights {
+                Some((gate, second_start)) => {
+                    let result = gate.send_flights(second_start, connecting).await;
+                    OptionFuture::from(result.is_none().then(|| gate.discard_datagrams())).await;
+                    result
+                }
+                None => tokio::time::timeout(timeout, connecting).await.ok(),
+            };
+            let progress = match result {
+                Some(Ok(connection)) => Progress::Established(connection),
+                Some(Err(error)) => {
                     table.record_handshake_error(address, &error);
                     Progress::Ended(DialOutcome::REFUSED)
                 }
-                Err(_) => Progress::Ended(DialOutcome::TimedOut),
+                None => Progress::Ended(DialOutcome::TimedOut),
             };
             (address, progress)
         });
@@ -510,7 +531,9 @@ impl Dialer {
                     self.last_beacon = None;
                 }
                 // The reply triggers the next dial. The probe also tells an incompatible server this device's versions.
-                if !self.grants.contains_key(&address) {
+                if self.mode != DiscoveryMode::Settled && self.bound.socket.link_state.lock().had_hidden_stations {
+                    self.next_probe_time = self.next_probe_time.min(Instant::now() + MIN_PROBE_INTERVAL);
+                } else if !self.grants.contains_key(&address) {
                     self.send_probe(address);
                 }
             }

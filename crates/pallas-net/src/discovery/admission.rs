@@ -11,9 +11,9 @@ use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 
 use crate::discovery_packet::{Packet, PacketKind};
-use crate::transport::QueueMonitor;
 use crate::transport::dial_slots::DialFields;
 use crate::transport::shared_socket::SharedSocket;
+use crate::transport::{QueueMonitor, SlotRequest};
 
 /// The number of concurrent handshakes grows by a step with each that finishes in time, and shrinks with each other one.
 const MIN_WINDOW: f64 = 2.0;
@@ -25,13 +25,28 @@ const MAX_QUEUE_DELAY: Duration = Duration::from_millis(15);
 /// A handshake that takes longer waits for a retransmission, and leaves the link to the next.
 const GRANT_LIFETIME: Duration = Duration::from_millis(250);
 const MAX_WAITING_DEVICES: usize = 4096;
+/// No further slow device starts its handshake while the flights of those in a cell take this long together.
+const MAX_SLOW_FLIGHT_AIRTIME: Duration = Duration::from_millis(7);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// A device dials without a grant after this many requests, so forged ones can only delay it.
 const MAX_REQUEST_COUNT: usize = 8;
+/// The same if its last server had hidden stations. A pull destroys most requests, and a handshake would disturb it.
+const MAX_HIDDEN_REQUEST_COUNT: usize = 20;
+const QUEUED_REQUEST_INTERVAL: Duration = Duration::from_secs(5);
 const MAX_REQUEST_INTERVAL: Duration = Duration::from_millis(2500);
 
 /// The address of a device, and the local address at which it reaches the server.
 type Requester = (SocketAddr, Option<IpAddr>);
+
+/// The request of a device that needs slots.
+#[derive(Clone, Copy)]
+struct SlottedDial {
+    requester: Requester,
+    request: SlotRequest,
+    arrival_time: Instant,
+    is_answered: bool,
+}
 
 #[derive(Default)]
 struct DialQueue {
@@ -40,6 +55,9 @@ struct DialQueue {
     granted: VecDeque<(SocketAddr, Instant)>,
     /// The part of the window above [`MIN_WINDOW`].
     extra_window: f64,
+    slotted: VecDeque<SlottedDial>,
+    /// Like `granted`, for slow devices without slots, each with the airtime of a flight.
+    slow_grants: Vec<(SocketAddr, Instant, Duration)>,
 }
 
 impl DialQueue {
@@ -59,6 +77,49 @@ impl DialQueue {
         self.granted.push_back((requester.0, now + GRANT_LIFETIME));
         Some(requester)
     }
+
+    fn get_deadline(&self, now: Instant) -> Option<Instant> {
+        let slot_time = self.slotted.front().map(|_| now + POLL_INTERVAL);
+        self.granted.front().map(|&(_, expires_at)| expires_at).into_iter().chain(slot_time).min()
+    }
+
+    fn add_slotted_request(&mut self, now: Instant, requester: Requester, request: SlotRequest, is_voter: bool) {
+        let dial = SlottedDial { requester, request, arrival_time: now, is_answered: false };
+        if let Some(previous) = self.slotted.iter_mut().find(|other| other.requester == requester) {
+            *previous = dial;
+        } else if self.slotted.len() < MAX_WAITING_DEVICES {
+            self.slotted.insert(if is_voter { 0 } else { self.slotted.len() }, dial);
+        }
+    }
+
+    fn answer_slotted_requests(&mut self, now: Instant, socket: &SharedSocket) -> Vec<(Requester, Option<DialFields>)> {
+        let (has_slots, cell_count) = {
+            let link_state = socket.link_state.lock();
+            (link_state.policy.defers_replies, link_state.count_cells().max(1) as u32)
+        };
+        self.slow_grants.retain(|&(_, expires_at, _)| expires_at > now);
+        let mut answers = Vec::new();
+        while let Some(&SlottedDial { requester, request, arrival_time, .. }) = self.slotted.front() {
+            let airtime: Duration = self.slow_grants.iter().map(|&(.., airtime)| airtime).sum();
+            // Until a pull starts, slow devices follow the fast ones, a few at a time.
+            let fields = if has_slots {
+                let Some(fields) = DialFields::allocate_slots(socket, request, arrival_time) else { break };
+                Some(fields)
+            } else if self.waiting.is_empty() && airtime < MAX_SLOW_FLIGHT_AIRTIME * cell_count {
+                self.slow_grants.push((requester.0, now + GRANT_LIFETIME, request.get_airtime()));
+                None
+            } else {
+                break;
+            };
+            self.slotted.pop_front();
+            answers.push((requester, fields));
+        }
+        for dial in self.slotted.iter_mut().filter(|dial| !dial.is_answered) {
+            dial.is_answered = true;
+            answers.push((dial.requester, Some(DialFields::create_queued(socket, dial.request, dial.arrival_time))));
+        }
+        answers
+    }
 }
 
 /// The server's side.
@@ -69,17 +130,22 @@ pub struct Admission {
 }
 
 impl Admission {
-    pub fn add_request(&self, requester: Requester, is_voter: bool) {
-        self.queue.lock().add_request(requester, is_voter);
+    pub fn add_request(&self, requester: Requester, is_voter: bool, slot: Option<SlotRequest>) {
+        match slot {
+            Some(request) => self.queue.lock().add_slotted_request(Instant::now(), requester, request, is_voter),
+            None => self.queue.lock().add_request(requester, is_voter),
+        }
         self.queue_changed.notify_one();
     }
 
     pub fn count_waiting_devices(&self) -> usize {
-        self.queue.lock().waiting.len()
+        let queue = self.queue.lock();
+        queue.waiting.len() + queue.slotted.len()
     }
 
     pub fn finish_handshake(&self, address: SocketAddr) {
         let mut queue = self.queue.lock();
+        queue.slow_grants.retain(|&(other, ..)| other != address);
         if let Some(index) = queue.granted.iter().position(|&(other, _)| other == address) {
             queue.granted.remove(index);
             queue.extra_window = (queue.extra_window + WINDOW_STEP).min(MAX_WINDOW - MIN_WINDOW);
@@ -104,9 +170,13 @@ impl Admission {
             for (address, local_ip) in self.wait_for_grants(monitor).await {
                 socket.send_packet(&grant, address, local_ip);
             }
-            let oldest_grant = self.queue.lock().granted.front().copied();
-            match oldest_grant {
-                Some((_, expires_at)) => _ = tokio::time::timeout_at(expires_at, self.queue_changed.notified()).await,
+            let answers = self.queue.lock().answer_slotted_requests(Instant::now(), socket);
+            for ((address, local_ip), dial_fields) in answers {
+                socket.send_packet(&Packet { dial_fields, ..grant.clone() }, address, local_ip);
+            }
+            let deadline = self.queue.lock().get_deadline(Instant::now());
+            match deadline {
+                Some(deadline) => _ = tokio::time::timeout_at(deadline, self.queue_changed.notified()).await,
                 None => self.queue_changed.notified().await,
             }
         }
@@ -125,13 +195,24 @@ pub async fn request_grant(
 ) -> Option<[Instant; 2]> {
     let start_time = Instant::now();
     let get_clock_ms = || start_time.elapsed().as_millis() as u16;
-    for attempt_index in 0..MAX_REQUEST_COUNT {
+    let max_count =
+        if socket.link_state.lock().had_hidden_stations { MAX_HIDDEN_REQUEST_COUNT } else { MAX_REQUEST_COUNT };
+    let mut interval = first_interval.min(MAX_REQUEST_INTERVAL);
+    for _ in 0..max_count {
+        let send_time = socket.link_state.lock().get_dial_gate().get_send_time(Instant::now());
+        tokio::time::sleep_until(send_time).await;
         let dial_fields = Some(DialFields::create_request(socket, get_clock_ms(), is_retry));
         socket.send_packet(&Packet { dial_fields, ..request.clone() }, server, None);
-        let interval = MAX_REQUEST_INTERVAL.min(first_interval * (1 << attempt_index));
-        if tokio::time::timeout(interval, grant.changed()).await.is_ok() {
-            return grant.borrow().and_then(|fields| fields.get_slot_starts(get_clock_ms()));
+        let mut deadline = Instant::now() + interval.mul_f64(rand::random_range(0.75..1.25));
+        while let Ok(Ok(())) = tokio::time::timeout_at(deadline, grant.changed()).await {
+            let fields = (*grant.borrow())?;
+            match fields.apply_answer(socket, get_clock_ms()) {
+                Some(starts) => return Some(starts),
+                None if matches!(fields, DialFields::Queued(_)) => deadline = send_time + QUEUED_REQUEST_INTERVAL,
+                None => break,
+            }
         }
+        interval = MAX_REQUEST_INTERVAL.min(2 * interval);
     }
     None
 }
@@ -146,7 +227,7 @@ mod tests {
         admission.queue.lock().extra_window = 10.0;
         for port in 1..=5 {
             monitor.record_delay(Instant::now(), port.into(), Duration::from_hours(1));
-            admission.add_request((([127, 0, 0, 1], port).into(), None), false);
+            admission.add_request((([127, 0, 0, 1], port).into(), None), false, None);
         }
         let grants = tokio::time::timeout(Duration::from_secs(30), admission.wait_for_grants(&monitor)).await;
         assert_eq!(grants.unwrap().len(), MIN_WINDOW as usize);
@@ -161,7 +242,7 @@ mod tests {
                 std::iter::from_fn(|| admission.queue.lock().poll_grant(now)).map(|(address, _)| address.port()),
             )
         };
-        (1..=14).chain([2]).for_each(|port| admission.add_request((create_address(port), None), port == 14));
+        (1..=14).chain([2]).for_each(|port| admission.add_request((create_address(port), None), port == 14, None));
 
         assert_eq!(list_granted_ports(now), [14, 1]);
         [14, 1].into_iter().for_each(|port| admission.finish_handshake(create_address(port)));

@@ -10,7 +10,6 @@ use super::subnet::{Subnet, list_subnets};
 use crate::Refusal;
 use crate::discovery_packet::{Packet, PacketKind};
 use crate::transport::ConnectionTable;
-use crate::transport::dial_slots::DialFields;
 use crate::transport::shared_socket::{ReceivedPacket, SharedSocket};
 
 /// The interval doubles from this value, so that the loss of a first beacon costs little time.
@@ -131,17 +130,8 @@ pub async fn answer_probes(
             PacketKind::DialRequest | PacketKind::VoterDialRequest => {
                 table.forget_lost_peer(source);
                 let is_voter = packet.kind == PacketKind::VoterDialRequest;
-                match packet.dial_fields.and_then(|fields| fields.record_request(socket)) {
-                    // The handshakes of fast devices have no slots, and go first. The request is repeated.
-                    Some(_) if !is_voter && table.admission.count_waiting_devices() > 0 => {}
-                    Some(request) => {
-                        if let dial_fields @ Some(_) = DialFields::allocate_slots(socket, request) {
-                            let grant = Packet { kind: PacketKind::DialGrant, dial_fields, ..beacon.clone() };
-                            socket.send_packet(&grant, source, local_ip);
-                        }
-                    }
-                    None => table.admission.add_request((source, local_ip), is_voter),
-                }
+                let slot = packet.dial_fields.and_then(|fields| fields.record_request(socket));
+                table.admission.add_request((source, local_ip), is_voter, slot);
                 continue;
             }
             _ => {}

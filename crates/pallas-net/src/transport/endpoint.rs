@@ -297,6 +297,12 @@ impl ConnectionTable {
         Some((self.connections.lock().get(&id)?.connection.remote_address(), time))
     }
 
+    /// Returns when the gate of the certified connection lets a packet pass, from `now` on.
+    pub fn get_certified_send_time(&self, now: Instant) -> Option<Instant> {
+        let (id, _) = (*self.certified_connection.lock())?;
+        Some(self.connections.lock().get(&id)?.exchange_queue.gate.lock().get_send_time(now))
+    }
+
     /// Sends a keep-alive to each address that `is_selected`. A restarted server answers with a stateless reset.
     pub fn send_keep_alives(&self, is_selected: impl Fn(SocketAddr) -> bool) {
         for open in self.connections.lock().values().filter(|open| is_selected(open.connection.remote_address())) {

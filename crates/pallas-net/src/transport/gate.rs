@@ -111,7 +111,8 @@ pub struct TurnAdvice {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FrameAdvice {
-    pub window_start: DeviceTime,
+    /// `None` until a packet has shown the device's clock.
+    pub window_start: Option<DeviceTime>,
     pub window_ms: u8,
     pub period_ms: u16,
     pub reply: ReplyRule,
@@ -213,7 +214,8 @@ impl Gate {
         let window_share = if self.is_very_slow() { SLOW_WINDOW_SHARE } else { 1.0 };
         self.windows = advice.frame.and_then(|frame| {
             let period_ms = i64::from(frame.period_ms).min(MAX_DELAY.as_millis() as i64);
-            let age_ms = (-get_delay_ms(frame.window_start)).checked_rem_euclid(period_ms)?;
+            let Some(window_start) = frame.window_start else { return self.windows };
+            let age_ms = (-get_delay_ms(window_start)).checked_rem_euclid(period_ms)?;
             Some(Windows {
                 origin: now.checked_sub(Duration::from_millis(age_ms as u64))?,
                 duration: Duration::from_millis(frame.window_ms.into()).mul_f64(window_share),
@@ -338,6 +340,11 @@ impl Gate {
         time + self.pace.mul_f64(if byte_count >= FULL_REQUEST_BYTES { share / 4.0 } else { share })
     }
 
+    /// Returns the least time between two datagrams of QUIC, which repeats its probes far too soon for a collapsing cell.
+    pub fn get_datagram_pace(&self) -> Duration {
+        self.pace * u32::from(self.has_slotted_turns())
+    }
+
     pub fn record_request(&mut self, now: Instant) {
         self.last_request = (now, rand::random_range(0.5..1.5) * self.get_pace_factor());
     }
@@ -371,8 +378,12 @@ mod tests {
 
     #[test]
     fn only_an_undeferred_reply_leaves_outside_a_window() {
-        let frame =
-            FrameAdvice { window_start: to_device_time(100), window_ms: 20, period_ms: 500, reply: ReplyRule::AtOnce };
+        let frame = FrameAdvice {
+            window_start: Some(to_device_time(100)),
+            window_ms: 20,
+            period_ms: 500,
+            reply: ReplyRule::AtOnce,
+        };
         let (gate, now) = create_gate(GateAdvice { frame: Some(frame), ..GateAdvice::default() });
         assert_eq!([0, 610].map(|delay_ms| get_send_time_ms(&gate, now, delay_ms)), [0, 610]);
         assert!((600..620).contains(&get_send_time_ms(&gate, now, 400)));

@@ -9,7 +9,7 @@ use pallas_wire::time::Instant as PlanTime;
 use tokio::time::Instant;
 
 use super::burst::BurstConditions;
-use super::gate::{FrameAdvice, GateAdvice, ReplyRule, TurnAdvice};
+use super::gate::{FrameAdvice, Gate, GateAdvice, ReplyRule, TurnAdvice};
 use super::peer_clock::{PacketDelay, PeerClock};
 use super::rate_probe::RateSurvey;
 use super::slot_calendar::{SlotCalendar, SlotDemand, is_restore_frame};
@@ -33,6 +33,9 @@ const COLLAPSE_AVERAGING_COUNT: f64 = 100.0;
 const SLOT_LEAD: Duration = Duration::from_millis(110);
 /// Devices miss their slots by more than a reply takes, so this spacing only makes collisions rare.
 const REPLY_SLOT_AIRTIME: Duration = Duration::from_micros(600);
+/// A slot also has the airtime of these bytes: a reply, and its repetition.
+const REPLY_SLOT_BYTES: u64 = 300;
+const DIAL_GATE_LIFETIME: Duration = Duration::from_secs(15);
 /// A repeated request for a turn still carries its advice.
 const TURN_ADVICE_LIFETIME: Duration = Duration::from_secs(1);
 
@@ -66,6 +69,8 @@ pub struct LinkState {
     pub own_cost: Option<ByteCost>,
     pub is_own_cost_outdated: bool,
     pub had_hidden_stations: bool,
+    /// On a device: the gate that the last answer to a dial request has configured, and when that has arrived.
+    pub dial_gate: Option<(Gate, Instant)>,
 }
 
 impl Default for LinkState {
@@ -84,6 +89,7 @@ impl Default for LinkState {
             own_cost: None,
             is_own_cost_outdated: false,
             had_hidden_stations: false,
+            dial_gate: None,
         }
     }
 }
@@ -103,6 +109,11 @@ impl LinkState {
                 _ => state.calendar = SlotCalendar::default(),
             }
         }
+        if let Some(frame) = self.get_restore_frame() {
+            for turn in &plan.timed_turns {
+                self.cells.values_mut().for_each(|state| state.calendar.record_turn(frame, turn.start_time));
+            }
+        }
         // A higher noise may be what has caused the verdict, and the renewal compares with it.
         if previous.spacing.is_zero() && !plan.policy.spacing.is_zero() {
             self.loss_sample_count = LOSS_AVERAGING_COUNT / 10.0;
@@ -110,6 +121,18 @@ impl LinkState {
         }
         let has_new_frame = plan.policy.frame.is_some() && previous.frame != plan.policy.frame;
         !plan.policy.spacing.is_zero() && (previous.spacing.is_zero() || has_new_frame)
+    }
+
+    /// On a device, returns the gate for dial requests and for a new connection.
+    pub fn get_dial_gate(&self) -> Gate {
+        let recent = self.dial_gate.as_ref().filter(|(_, time)| time.elapsed() < DIAL_GATE_LIFETIME);
+        let mut gate = recent.map_or_else(|| Gate::new(Instant::now()), |(gate, _)| gate.clone());
+        gate.cost = self.own_cost;
+        gate
+    }
+
+    pub fn has_hidden_frames(&self) -> bool {
+        self.policy.frame.is_some() && !self.policy.spacing.is_zero()
     }
 
     fn to_plan_time(&self, time: Instant) -> PlanTime {
@@ -166,7 +189,7 @@ impl LinkState {
     }
 
     /// Returns the frame if its windows are short and the turns leave them free.
-    fn get_restore_frame(&self) -> Option<Frame> {
+    pub fn get_restore_frame(&self) -> Option<Frame> {
         self.policy.frame.filter(|&frame| self.policy.defers_replies && is_restore_frame(frame))
     }
 
@@ -231,6 +254,7 @@ impl LinkState {
         now: Instant,
         cell: CellId,
         clock: &PeerClock,
+        cost: ByteCost,
         turn_start: Option<Instant>,
         reply_slot: &mut Option<Instant>,
     ) -> (GateAdvice, Duration) {
@@ -239,38 +263,36 @@ impl LinkState {
         *reply_slot = match *reply_slot {
             _ if future_start.is_some() || self.get_restore_frame().is_none() => None,
             Some(slot) if slot > now + SLOT_LEAD / 2 => Some(slot),
-            _ => self.extend_window(now, cell, REPLY_SLOT_AIRTIME),
+            _ => self.extend_window(now, cell, REPLY_SLOT_AIRTIME + cost.get_airtime(REPLY_SLOT_BYTES)),
         };
         let window_end = self.policy.frame.map(|frame| self.find_next_window(frame, now) + frame.window);
         let reply_time = future_start.or(*reply_slot).or(window_end.filter(|_| self.policy.defers_replies));
-        let frame = self.policy.frame.and_then(|frame| {
-            let reply = match *reply_slot {
-                Some(slot) => ReplyRule::At(clock.convert_time(slot)?),
-                None if self.policy.defers_replies => ReplyRule::InWindow,
-                None => ReplyRule::AtOnce,
-            };
-            let (window_ms, period_ms) = (frame.window.as_millis() as u8, frame.period.as_millis() as u16);
-            Some(FrameAdvice {
-                window_start: clock.convert_time(self.find_next_window(frame, now))?,
-                window_ms,
-                period_ms,
-                reply,
-            })
-        });
-        let turn = turn_start.and_then(|start| {
+        let mut advice = self.create_common_advice(now, cell, clock);
+        if let Some((frame, time)) = advice.frame.as_mut().zip(reply_slot.and_then(|slot| clock.convert_time(slot))) {
+            frame.reply = ReplyRule::At(time);
+        }
+        advice.turn = turn_start.and_then(|start| {
             let (max_delay_ms, conditions) = ((start - now).as_millis() as u16, self.get_burst_conditions());
             Some(TurnAdvice { start: clock.convert_time(start.max(now))?, max_delay_ms, conditions })
         });
-        let (spacing_ms, pace_ms) =
-            (self.policy.spacing.as_millis() as u8, self.get_cell(cell).pace.as_millis() as u16);
-        let advice = GateAdvice {
+        (advice, reply_time.map_or(Duration::ZERO, |time| time - now))
+    }
+
+    /// Returns the advice for a device with `clock` that has neither a turn nor a slot.
+    pub fn create_common_advice(&mut self, now: Instant, cell: CellId, clock: &PeerClock) -> GateAdvice {
+        let frame = self.policy.frame.map(|frame| FrameAdvice {
+            window_start: clock.convert_time(self.find_next_window(frame, now)),
+            window_ms: frame.window.as_millis() as u8,
+            period_ms: frame.period.as_millis() as u16,
+            reply: if self.policy.defers_replies { ReplyRule::InWindow } else { ReplyRule::AtOnce },
+        });
+        GateAdvice {
             is_crowded: self.policy.is_crowded,
             expects_slow_devices: self.rate_survey.has_slow_devices,
-            spacing_ms,
-            pace_ms,
-            turn,
+            spacing_ms: self.policy.spacing.as_millis() as u8,
+            pace_ms: self.get_cell(cell).pace.as_millis() as u16,
+            turn: None,
             frame,
-        };
-        (advice, reply_time.map_or(Duration::ZERO, |time| time - now))
+        }
     }
 }

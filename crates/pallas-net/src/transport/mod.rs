@@ -30,6 +30,7 @@ pub use self::statistics::NetworkStatistics;
 pub use endpoint::{ConnectionTable, Endpoint, Event};
 pub use queue_monitor::QueueMonitor;
 pub use refusal::Refusal;
+pub use slot::SlotRequest;
 pub use status_query::StatusQuery;
 
 /// Why an endpoint could not start.

@@ -12,6 +12,8 @@ use pallas_wire::time::Instant;
 
 /// Radios repeat the last packets of a window for this long.
 const WINDOW_GUARD: Duration = Duration::from_millis(4);
+/// The further time for the radios of slow devices, before the slots of a restore.
+const SLOW_WINDOW_GUARD: Duration = Duration::from_millis(16);
 /// The shares of a frame in service that the server's packets always have, before the slots and after them.
 const FIRST_DOWNLINK_SHARE: f64 = 0.12;
 const LAST_DOWNLINK_SHARE: f64 = 0.08;
@@ -56,6 +58,8 @@ struct FramePlan {
     /// Includes the last guard.
     slots_end: Instant,
     downlink_airtime: Duration,
+    /// Whether a turn of a restore has been granted behind the slots, which may then not grow.
+    has_turn: bool,
 }
 
 #[derive(Debug, Default)]
@@ -86,9 +90,16 @@ impl SlotCalendar {
         self.plans.get(&window_start).map_or(window_start, |plan| plan.slots_end).max(window_start + frame.window)
     }
 
+    pub fn record_turn(&mut self, frame: Frame, start_time: Instant) {
+        self.plans.entry(frame.find_window_start(start_time)).or_default().has_turn = true;
+    }
+
     /// Extends the first window after `earliest_time` by `airtime`, for short packets. Returns the start of that time.
     pub fn extend_window(&mut self, frame: Frame, earliest_time: Instant, airtime: Duration) -> Instant {
-        let window_start = frame.find_window_start(earliest_time) + frame.period;
+        let mut window_start = frame.find_window_start(earliest_time) + frame.period;
+        while self.plans.get(&window_start).is_some_and(|plan| plan.has_turn) {
+            window_start = window_start + frame.period;
+        }
         let start = self.get_slots_end(frame, window_start);
         self.plans.entry(window_start).or_default().slots_end = (start + airtime).min(window_start + frame.period);
         start
@@ -120,7 +131,7 @@ impl SlotCalendar {
     fn get_slot_limits(&self, frame: Frame) -> (Range<Duration>, Duration) {
         let guard_end = frame.window + WINDOW_GUARD;
         if is_restore_frame(frame) {
-            return (guard_end..guard_end + MAX_SLOT_PERIOD, MAX_SLOT_PERIOD);
+            return (guard_end + SLOW_WINDOW_GUARD..guard_end + MAX_SLOT_PERIOD, MAX_SLOT_PERIOD);
         }
         let downlink_airtime = self.mean_downlink_airtime.mul_f64(DOWNLINK_MARGIN_FACTOR);
         let airtime = (frame.period - guard_end).saturating_sub(downlink_airtime);
@@ -150,7 +161,7 @@ impl SlotCalendar {
             let end = start + airtime + guard;
             let used_airtime: Duration = plan.slots.iter().map(|slot| slot.end - slot.start).sum();
             let fits = start + airtime <= window_start + offsets.end && used_airtime + airtime <= max_airtime;
-            (start == first_start || fits).then(|| {
+            ((start == first_start || fits) && !plan.has_turn).then(|| {
                 plan.slots.push(start..start + airtime + SLOT_MARGIN);
                 plan.slots_end = end.min(frame_end);
                 start

@@ -71,6 +71,7 @@ pub(crate) struct Leadership {
     replicator: Option<Replicator>,
     /// Saves the recovered batches in an extent that no value lists yet.
     tail_copy: Option<Replicator>,
+    copy_turns: tail_copy::CopyTurns,
     /// The end of the last such copy, or `started_at`.
     tail_copied_at: Instant,
     /// Whether a member has lacked the space for the copy that the restore point needs.
@@ -134,6 +135,7 @@ impl Leadership {
             proposer: Proposer::new(adopted_value),
             replicator: None,
             tail_copy: None,
+            copy_turns: Default::default(),
             tail_copied_at: context.now,
             is_copy_refused: false,
             notices: Notices::new(context.now),
@@ -196,7 +198,7 @@ impl Leadership {
         let phase_deadline = match &self.phase {
             Phase::Serving(service) => service.next_deadline().into_iter().chain(self.notices.next_deadline()).min(),
             Phase::RecoveringTail(recovery) => recovery.next_deadline(),
-            _ => None,
+            _ => self.copy_turns.retry_time,
         };
         [phase_deadline, self.link_prober.next_deadline(), self.roster.next_deadline(), self.heartbeat_time]
             .into_iter()

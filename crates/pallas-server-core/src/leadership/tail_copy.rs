@@ -1,14 +1,19 @@
 //! Restores the margin of the recovered batches while a slow or blocked restore delays their seal (rule S6).
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
+use pallas_wire::ids::BatchPosition;
 use pallas_wire::quorum::Ensemble;
 use pallas_wire::register::Extent;
 use pallas_wire::simulation::{Mutation, RareState};
+use pallas_wire::time::Instant;
 
 use super::proposer::Change;
 use super::{Leadership, Phase};
 use crate::context::Context;
+use crate::link::{Class, Flow, Transfer, TurnId};
+use crate::membership::roster::Roster;
 use crate::tail::{LoggedBatch, RecoveredTail, Replicator};
 
 /// An ordinary restore ends sooner, and needs the whole link until then.
@@ -18,9 +23,46 @@ const BLOCKED_RESTORE_DELAY: Duration = Duration::from_secs(10);
 /// A member must have this multiple of its fragments free, so that a copy never takes the space of the seal.
 const FREE_SPACE_FACTOR: u64 = 4;
 
+/// Sends the batches of a copy in turns. Beside the bursts of the pull, both would lose much to collisions.
+#[derive(Debug, Default)]
+pub(super) struct CopyTurns {
+    sent_count: usize,
+    /// Each with its last batch.
+    running: VecDeque<(TurnId, BatchPosition)>,
+    pub retry_time: Option<Instant>,
+}
+
+impl CopyTurns {
+    fn send_batches(&mut self, context: &mut Context, roster: &Roster, copy: &mut Replicator, batches: &[LoggedBatch]) {
+        while let Some((turn, _)) = self.running.pop_front_if(|(_, last)| *last <= copy.saved().batch) {
+            context.link.scheduler.finish_turn(context.now, turn);
+        }
+        let ensemble = copy.extent().ensemble.clone();
+        let holder = context.presence.get_holder_id(ensemble.members[0]);
+        while self.sent_count < batches.len() && copy.can_take_batch(context, false) {
+            let grant =
+                match context.link.poll_grant(context.now, Transfer::new(Flow::TailCopy, Class::Succession, holder)) {
+                    Ok(grant) => grant,
+                    Err(retry_time) => return self.retry_time = Some(retry_time),
+                };
+            let mut byte_count = 0;
+            while let Some(batch) = batches.get(self.sent_count).filter(|_| byte_count < grant.max_bytes) {
+                copy.push_batch(context, batch.clone(), false);
+                byte_count += (batch.ciphertext.len() * ensemble.members.len() / ensemble.data_count) as u64;
+                self.sent_count += 1;
+            }
+            let end = batches[self.sent_count - 1].end;
+            self.running.push_back((context.link.start_turn(context.now, grant, byte_count), end.batch));
+            copy.on_batch_durable(end.batch_hash);
+            copy.start_round(context, roster);
+        }
+    }
+}
+
 impl Leadership {
     /// Saves all recovered batches in a new extent of the current ensemble, and then lists only that extent.
     pub(super) fn advance_tail_copy(&mut self, context: &mut Context) {
+        self.copy_turns.retry_time = None;
         let (Phase::RestoringArchive(tail), Some(replicator)) = (&self.phase, &self.replicator) else {
             self.tail_copy = None;
             return;
@@ -30,19 +72,14 @@ impl Leadership {
         if !self.proposer.is_idle() {
             return;
         }
-        let Some(copy) = &mut self.tail_copy else {
-            if self.needs_tail_copy(context, tail, replicator.extent()) {
-                let ensemble = replicator.extent().ensemble.clone();
-                let extent = self.reconfiguration.create_extent(&self.roster, ensemble, sealed);
-                let copy = self.tail_copy.insert(Replicator::new(extent, sealed));
-                tail.batches.iter().for_each(|batch| copy.push_batch(context, batch.clone(), false));
-                copy.on_batch_durable(tail.restore_point.batch_hash);
-                copy.start_round(context, &self.roster);
-            }
-            return;
-        };
+        if self.tail_copy.is_none() && self.needs_tail_copy(context, tail, replicator.extent()) {
+            let extent = self.reconfiguration.create_extent(&self.roster, replicator.extent().ensemble.clone(), sealed);
+            (self.tail_copy, self.copy_turns) = (Some(Replicator::new(extent, sealed)), CopyTurns::default());
+        }
+        let Some(copy) = &mut self.tail_copy else { return };
         while copy.pop_saved_batch().is_some() {}
-        if copy.is_drained() && self.can_commit_now() {
+        self.copy_turns.send_batches(context, &self.roster, copy, &tail.batches);
+        if copy.is_drained() && self.copy_turns.sent_count == tail.batches.len() && self.can_commit_now() {
             self.propose_tail_copy(context);
         }
     }

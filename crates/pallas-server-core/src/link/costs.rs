@@ -13,6 +13,7 @@ const SLOW_COST_RATIO: f64 = 3.0;
 pub(super) const OUTLIER_RATIO: f64 = 3.0;
 /// The same for the cost that a slow device reports.
 const REPORT_TOLERANCE: f64 = 2.0;
+const FALSE_REPORT_DIVISOR: usize = 50;
 /// Once this many devices in a row have become slow, the whole site has changed, as when an access point fails.
 const RESET_SLOWDOWN_COUNT: u32 = 3;
 /// A fast device whose messages all arrive with pauses may have become slow.
@@ -177,8 +178,9 @@ impl LinkCosts {
         }
     }
 
+    /// A few slow reports may stem from probes that a collapse has disturbed.
     pub fn has_slow_reports(&self) -> bool {
-        self.slow_report_count > 0
+        self.slow_report_count > self.reports.len() / FALSE_REPORT_DIVISOR
     }
 
     /// Takes the cost that an earlier server measured, unless this one has its own estimate.

@@ -59,6 +59,8 @@ pub struct Grant {
 pub struct Link {
     pub costs: LinkCosts,
     pub scheduler: AirtimeScheduler,
+    /// Whether the server's packets have filled their time in the last frame.
+    pub is_downlink_full: bool,
     queue: TransferQueue,
     contention: Contention,
     cell_changes: Vec<(ConnectionId, CellId)>,
@@ -134,6 +136,7 @@ impl Link {
     }
 
     pub fn record_load(&mut self, now: Instant, load: LinkLoad) {
+        self.is_downlink_full = load.is_downlink_full;
         let scheduler = &mut self.scheduler;
         (scheduler.waiting_handshake_count, scheduler.slot_ends) = (load.waiting_handshake_count, load.slot_ends);
         scheduler.record_queue_delay(now, load.queue_delay);
@@ -162,7 +165,9 @@ impl Link {
     /// Returns what the gates of the devices must do from `now` on.
     pub fn take_plan(&mut self, now: Instant, is_restoring: bool) -> LinkPlan {
         let scheduler = &mut self.scheduler;
-        scheduler.is_restoring = is_restoring;
+        if !std::mem::replace(&mut scheduler.is_restoring, is_restoring) {
+            scheduler.restore_start = now;
+        }
         let spacing = if is_restoring { RESTORING_PACKET_SPACING } else { SERVING_PACKET_SPACING };
         let policy = GatePolicy {
             is_crowded: scheduler.count_devices() >= MIN_CROWDED_DEVICES,

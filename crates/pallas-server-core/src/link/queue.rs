@@ -36,6 +36,8 @@ impl Class {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Flow {
     Tail,
+    /// The copy of the recovered batches to the current ensemble.
+    TailCopy,
     Probe,
     Pull,
     Upload,

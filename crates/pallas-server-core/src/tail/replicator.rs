@@ -176,6 +176,7 @@ impl Replicator {
     /// Starts a round, which carries the batches that were pushed since the last one.
     pub fn start_round(&mut self, context: &mut Context, roster: &Roster) {
         self.rounds.frame = context.link.scheduler.get_service_frame();
+        self.rounds.is_downlink_full = context.link.is_downlink_full;
         self.rounds.requests_per_second = context.link.scheduler.shares.get_cell_request_rate(context.now);
         self.rounds.start_round(context.now);
         (0..self.progress.len()).for_each(|index| self.send_append(context, roster, index));

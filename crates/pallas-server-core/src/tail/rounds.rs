@@ -51,6 +51,8 @@ pub struct Rounds {
     pub queue_delay: QueueDelay,
     /// The frame of hidden stations at the last start. The members answer in its next window.
     pub frame: Option<Frame>,
+    /// Whether the server's packets then filled their part of it.
+    pub is_downlink_full: bool,
     /// The requests of each cell at the last start.
     pub requests_per_second: f64,
 }
@@ -99,8 +101,12 @@ impl Rounds {
         let (measured_at, queue_delay) = self.queue_delay.get_measurement();
         let measured = if now - measured_at < MEASUREMENT_LIFETIME { queue_delay } else { Duration::ZERO };
         let delay = measured.max(self.get_stall_duration(now).saturating_sub(MAX_USUAL_ROUND_TRIP));
-        // A lost packet delays its round by a further frame.
-        delay.saturating_sub(self.frame.map_or(Duration::ZERO, |frame| 2 * frame.period))
+        // In frames, a lost packet delays its round by a further one, and the gates pace a contended window.
+        match self.frame {
+            Some(frame) if self.is_downlink_full => delay.saturating_sub(2 * frame.period),
+            Some(_) => Duration::ZERO,
+            None => delay,
+        }
     }
 
     pub fn start_round(&mut self, now: Instant) {

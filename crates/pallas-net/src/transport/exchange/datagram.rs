@@ -162,6 +162,10 @@ impl DatagramLink {
         std::mem::take(&mut self.sent_bytes)
     }
 
+    pub fn has_received_packets(&self) -> bool {
+        self.last_received_number > 0
+    }
+
     /// Returns the next authentic packet.
     pub async fn receive_packet(&mut self) -> ReceivedDatagram {
         loop {

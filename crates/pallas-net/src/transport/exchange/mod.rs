@@ -41,6 +41,8 @@ use super::{NetworkStatistics, QueueMonitor};
 /// One step receives at most this many datagrams, which is more than an aggregate frame has.
 const MAX_DATAGRAMS_PER_STEP: usize = 128;
 const MAX_RETRY_COUNT: u32 = 16;
+/// A device asks for slots in vain if the second flight of its handshake is lost.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(3);
 const CONTACT_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Debug, thiserror::Error)]
@@ -53,6 +55,8 @@ pub enum ExchangeFailure {
     CorruptMessage,
     #[error("{MAX_RETRY_COUNT} retries in a row are unanswered")]
     Unanswered,
+    #[error("the server has not confirmed the handshake within {CONFIRMATION_TIMEOUT:?}")]
+    Unconfirmed,
     #[error("the packet numbers are used up")]
     PacketNumbersExhausted,
 }
@@ -116,7 +120,6 @@ pub struct Exchange {
     waiting_since: Option<Instant>,
     /// Whether a datagram of QUIC or discovery passes the gate before the next packet of the channel.
     prefers_held_datagram: bool,
-    /// Among hidden stations those obey the pace, because QUIC repeats its probes far too soon for a collapsing cell.
     next_datagram_time: Instant,
     /// On a server, when the state machine has last learned that the device is in contact.
     last_contact_time: Instant,
@@ -131,7 +134,9 @@ impl Exchange {
         session.channel.service_time = socket.service_time.clone();
         let queue = Arc::new(ExchangeQueue::new(now, has_gate && !is_server));
         queue.min_round_trip.lock().record_sample(Default::default(), connection.min_rtt());
-        queue.gate.lock().cost = socket.link_state.lock().own_cost;
+        if queue.is_gated {
+            *queue.gate.lock() = socket.link_state.lock().get_dial_gate();
+        }
         let link = DatagramLink::open(socket.clone(), connection.clone())?;
         socket.router.add_gate(connection.remote_address(), queue.clone());
         Some(Self {
@@ -296,7 +301,9 @@ impl Drop for Exchange {
         self.link.socket.router.remove_gate(self.gate_address, &self.queue);
         // One of them may be the packet that closes the connection.
         while let Some(datagram) = self.queue.take_held_datagram(|_| true) {
-            self.link.send_datagram(&datagram);
+            if !self.is_long_datagram(datagram.len()) {
+                self.link.send_datagram(&datagram);
+            }
         }
     }
 }

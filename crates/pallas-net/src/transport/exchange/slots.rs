@@ -7,7 +7,7 @@ use tokio::time::Instant;
 
 use super::datagram::{OVERHEAD_BYTES, Trailer};
 use super::reliability::Packet;
-use super::{Exchange, ExchangeFailure};
+use super::{CONFIRMATION_TIMEOUT, Exchange, ExchangeFailure};
 use crate::transport::burst::BurstPacket;
 use crate::transport::gate::{Access, GatePacket};
 use crate::transport::slot::{SlotAdvice, SlotRequest};
@@ -87,6 +87,8 @@ impl Exchange {
     pub(super) fn request_slot(&mut self, now: Instant) -> Result<bool, ExchangeFailure> {
         if self.get_slot_times().1.is_none_or(|time| time > now) {
             return Ok(false);
+        } else if !self.link.has_received_packets() && now - self.opened_at >= CONFIRMATION_TIMEOUT {
+            return Err(ExchangeFailure::Unconfirmed);
         }
         let sizes = self.session.channel.outgoing_packets.iter().map(estimate_channel_bytes);
         let sizes = sizes.chain(self.burst_sender.outgoing_packets.iter().map(estimate_burst_bytes));

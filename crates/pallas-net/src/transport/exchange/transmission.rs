@@ -183,7 +183,7 @@ impl Exchange {
         }
         let is_ready = |size| self.next_datagram_time <= now && !self.is_long_datagram(size);
         if let Some(datagram) = self.queue.take_held_datagram(is_ready) {
-            self.next_datagram_time = now + self.session.channel.timer.hidden_pace.unwrap_or_default();
+            self.next_datagram_time = now + self.queue.gate.lock().get_datagram_pace();
             self.prefers_held_datagram = false;
             self.link.send_datagram(&datagram);
             return Ok(true);
@@ -237,8 +237,15 @@ impl Exchange {
 
     pub(super) fn create_advice(&mut self, now: Instant) -> GateAdvice {
         let (turn_start, mut link_state) = (self.queue.get_turn_start(), self.link.socket.link_state.lock());
-        let (advice, reply_delay) =
-            link_state.create_advice(now, self.queue.get_cell(), &self.peer_clock, turn_start, &mut self.reply_slot);
+        let cost = self.rate.cost.unwrap_or(ByteCost::MIN);
+        let (advice, reply_delay) = link_state.create_advice(
+            now,
+            self.queue.get_cell(),
+            &self.peer_clock,
+            cost,
+            turn_start,
+            &mut self.reply_slot,
+        );
         let slot_delay = self.granted_slot.map_or(Duration::ZERO, |(start, _)| start - now);
         self.session.channel.reply_delay = reply_delay.max(slot_delay);
         advice

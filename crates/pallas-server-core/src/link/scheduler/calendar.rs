@@ -7,7 +7,10 @@ use pallas_wire::time::Instant;
 
 use super::sender_limit::SenderLimit;
 use super::turn::{Turn, TurnId};
-use super::{HANDSHAKE_PAUSE, MAX_PAUSE, MAX_SMALL_TURN_BYTES, TURN_OVERHEAD};
+use super::{HANDSHAKE_PAUSE, MAX_PAUSE, MAX_SMALL_TURN_BYTES, START_TOLERANCE, TURN_OVERHEAD};
+
+/// A turn with at most this fraction of its bytes left may only wait for its repair.
+const MAX_REPAIR_DIVISOR: u64 = 10;
 
 #[derive(Default)]
 pub(super) struct Calendar {
@@ -48,6 +51,21 @@ impl Calendar {
                 + TURN_OVERHEAD * u32::from(turn.byte_count < MAX_SMALL_TURN_BYTES) * (1 + u32::from(turn.is_timed));
         }
         idle_times.into_iter().min().unwrap_or_default()
+    }
+
+    /// Returns whether a further turn of a hidden station might meet a running one. Only the first packet of a turn
+    /// without progress shows its size, and two turns that overlap delay each other, and then each that follows.
+    pub fn is_end_unpredictable(&self, now: Instant) -> bool {
+        let turns = self.turns.values().filter(|turn| turn.is_timed && turn.deadline > now);
+        let is_unmeasured = |turn: &Turn| {
+            !turn.request.reports_progress && turn.arrivals.is_none() && now < turn.planned_start + MAX_PAUSE
+        };
+        let is_on_air = |turn: &&Turn| {
+            now >= turn.planned_start + START_TOLERANCE
+                && now < turn.get_ready_time() + MAX_PAUSE
+                && turn.count_remaining_bytes() > turn.byte_count / MAX_REPAIR_DIVISOR
+        };
+        turns.clone().any(is_unmeasured) || turns.filter(is_on_air).count() > self.get_sender_limit()
     }
 
     pub fn has_large_turn(&self) -> bool {

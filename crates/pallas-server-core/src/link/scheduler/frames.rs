@@ -5,7 +5,6 @@ use std::time::Duration;
 use pallas_wire::airtime::Frame;
 use pallas_wire::time::Instant;
 
-use super::calendar::Calendar;
 use super::{AirtimeScheduler, TurnRequest};
 
 /// While a server restores, few packets belong to no turn.
@@ -18,6 +17,9 @@ const SLOW_SERVICE_FRAME: Frame = Frame { period: Duration::from_millis(200), wi
 const WINDOW_GUARD: Duration = Duration::from_millis(4);
 /// No turn starts if less time than this is left before a window.
 const MIN_TURN_AIRTIME: Duration = Duration::from_millis(8);
+/// A pull has ended once no turn has started for this long.
+const MAX_PULL_GAP: Duration = Duration::from_millis(1_200);
+const MAX_CONNECTING_TIME: Duration = Duration::from_secs(15);
 /// Frames need this share of devices with a gate. The answers of the others need pauses instead.
 const MIN_GATED_SHARE: f64 = 0.9;
 
@@ -47,8 +49,20 @@ impl AirtimeScheduler {
 
     /// Returns whether a reply would probably meet a burst.
     pub fn defers_replies(&self, now: Instant) -> bool {
-        let is_pulling = || self.calendars.values().any(Calendar::has_large_turn) && self.handshakes_end <= now;
-        self.get_reserved_frame().is_some() && (!self.is_restoring || is_pulling())
+        self.get_service_frame().is_some() || self.has_slotted_handshakes(now)
+    }
+
+    /// Returns whether hidden stations send the bursts of a restore, between which each handshake needs its slots.
+    pub(super) fn has_slotted_handshakes(&self, now: Instant) -> bool {
+        self.is_restoring
+            && self.get_reserved_frame().is_some()
+            && self.last_restore_turn_time.is_some_and(|time| now - time < MAX_PULL_GAP)
+    }
+
+    /// Returns whether turns wait for the handshakes of hidden stations. They would only destroy each other, and the
+    /// handshakes of a whole site are quicker without slots.
+    pub(super) fn defers_pull(&self, now: Instant) -> bool {
+        self.is_restoring && self.get_reserved_frame().is_some() && now - self.restore_start < MAX_CONNECTING_TIME
     }
 
     /// Returns the first time from `time` on at which a turn leaves the windows and their slots free.

@@ -72,11 +72,15 @@ const MAX_SMALL_TURN_BYTES: u64 = 16 << 10;
 const MIN_UNANSWERED_AIRTIME: Duration = Duration::from_millis(16);
 /// The same for a probe, which takes this long at 2 Mbit/s, and for a turn whose sender has probably left.
 const UNANSWERED_PROBE_AIRTIME: Duration = Duration::from_millis(36);
+/// The first aggregate frame of a timed turn arrives within this time after its start.
+const START_TOLERANCE: Duration = Duration::from_millis(12);
 /// The lead time moves by this much with each turn, and so settles at the median of the delays.
 const LEAD_TIME_STEP: Duration = Duration::from_micros(1_500);
 /// No large turn starts for this long after a device has connected. The pauses add up to at most the second value.
 const HANDSHAKE_PAUSE: Duration = Duration::from_millis(25);
 const MAX_PAUSE: Duration = Duration::from_millis(150);
+/// The handshakes of hidden stations take this many times as long.
+const HIDDEN_PAUSE_MULTIPLE: u32 = 3;
 /// While a site connects, small turns start this far apart. That ends once no handshake has finished for the second time.
 const HANDSHAKE_TURN_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_HANDSHAKE_GAP: Duration = Duration::from_secs(1);
@@ -124,6 +128,9 @@ pub struct AirtimeScheduler {
     /// The number of `devices` with a gated connection.
     gated_count: usize,
     pub(super) is_restoring: bool,
+    /// When the server has last begun to restore, and when it has last started a turn during that.
+    pub(super) restore_start: Instant,
+    last_restore_turn_time: Option<Instant>,
     /// The end of the slots behind the current window and the next.
     pub(super) slot_ends: [Instant; 2],
     /// The timed turns that the transport has yet to learn of.
@@ -162,9 +169,10 @@ impl AirtimeScheduler {
     /// Leaves the link to the devices that are connecting. Beside a burst, their small packets would each risk a collision
     /// that costs a whole aggregate frame, and those of hidden stations would not arrive at all.
     pub fn reserve_handshake(&mut self, now: Instant, connection_count: usize) {
-        if connection_count < MAX_PAUSING_CONNECTIONS {
-            let pause = HANDSHAKE_PAUSE * (1 + self.waiting_handshake_count as u32);
-            self.handshakes_end = (self.handshakes_end.max(now) + pause).min(now + MAX_PAUSE);
+        if connection_count < MAX_PAUSING_CONNECTIONS && !self.has_slotted_handshakes(now) {
+            let multiple = if self.has_hidden_stations { HIDDEN_PAUSE_MULTIPLE } else { 1 };
+            let pause = HANDSHAKE_PAUSE * (1 + self.waiting_handshake_count as u32) * multiple;
+            self.handshakes_end = (self.handshakes_end.max(now) + pause).min(now + MAX_PAUSE * multiple);
             self.calendars
                 .values_mut()
                 .for_each(|calendar| calendar.sender_limit.restart_interval(self.handshakes_end));
@@ -174,7 +182,7 @@ impl AirtimeScheduler {
     pub fn has_handshakes(&self, now: Instant) -> bool {
         // Anybody can ask for a handshake, so waiting ones count only while some succeed.
         let is_queued = self.waiting_handshake_count > 1 && now < self.handshakes_end + MAX_HANDSHAKE_GAP;
-        is_queued || self.handshakes_end - now > HANDSHAKE_PAUSE
+        (is_queued || self.handshakes_end - now > HANDSHAKE_PAUSE) && !self.has_slotted_handshakes(now)
     }
 
     pub fn count_devices(&self) -> usize {
@@ -260,6 +268,11 @@ impl AirtimeScheduler {
         let (sender_limit, last_turn) = (calendar.get_sender_limit(), calendar.turns.values().next_back());
         let last_grant_time = last_turn.map_or(Instant::default(), |turn| turn.granted_at);
         let has_handshakes = self.has_handshakes(now);
+        if has_handshakes && self.defers_pull(now) {
+            return Err(now + HANDSHAKE_PAUSE);
+        } else if self.has_hidden_stations && self.is_restoring && calendar.is_end_unpredictable(now) {
+            return Err(now + START_TOLERANCE);
+        }
         let earliest_time = earliest_time.max(last_grant_time + HANDSHAKE_TURN_INTERVAL * u32::from(has_handshakes));
         // A timed turn is granted during a pause, and starts at its end.
         let pause_end = if self.find_timed_connection(request).is_some() { now } else { calendar.paused_until };
@@ -290,7 +303,9 @@ impl AirtimeScheduler {
             true => MAX_TURN_BYTES,
             false => MAX_TURN_BYTES.min(probe_bytes + excess_count.pow(2) * SHORT_SAMPLE_BYTES),
         };
-        let byte_count = if is_timed && request.reports_progress && request.urgency != Urgency::Background {
+        let is_unlimited = request.urgency == Urgency::Critical
+            || (request.reports_progress && request.urgency == Urgency::Foreground);
+        let byte_count = if is_timed && is_unlimited {
             self.compute_timed_turn_bytes(now, request, Duration::MAX)
         } else if is_timed {
             self.compute_timed_turn_bytes(now, request, airtime)
@@ -343,6 +358,7 @@ impl AirtimeScheduler {
             foreign_airtimes: Default::default(),
         };
         self.turn_count += 1;
+        self.last_restore_turn_time = Some(now).filter(|_| self.is_restoring);
         tracing::trace!(turn = self.turn_count, holder = %request.holder, cell = ?request.cell, byte_count, ?airtime, round_trip = ?device.round_trip, ?now, ?planned_start, "granted a turn");
         let id = TurnId { number: self.turn_count, cell: request.cell };
         self.calendars.entry(request.cell).or_default().turns.insert(id, turn);

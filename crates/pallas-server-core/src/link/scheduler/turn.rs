@@ -64,7 +64,7 @@ impl TurnRequest {
             reports_progress,
             class,
             urgency,
-            is_uplink: !matches!(flow, Flow::Seal | Flow::Placement | Flow::Snapshot),
+            is_uplink: !matches!(flow, Flow::TailCopy | Flow::Seal | Flow::Placement | Flow::Snapshot),
         }
     }
 }
