@@ -10,6 +10,7 @@ use pallas_server::admin::{AdminClient, SegmentLayout};
 use pallas_wire::write::{AdmittedWrite, Change, Write};
 
 use super::history::format_key;
+use crate::import::resumption::begin_bulk_load;
 
 const MESSAGE_BYTES: usize = 4 << 20;
 /// Bounds the time for which the devices' writes wait.
@@ -27,7 +28,7 @@ pub struct BulkLoad {
 impl BulkLoad {
     pub fn open(data_directory: &Path) -> Result<Self> {
         let mut server = AdminClient::connect(data_directory)?;
-        server.stage_informed_writes(Vec::new())?;
+        begin_bulk_load(&mut server)?;
         let last_id = WriteId { producer: ProducerId::create_for_import(rand::random()), sequence: 0 };
         Ok(Self { server, last_id, unsent_writes: Vec::new(), sent_bytes: 0, total_bytes: 0 })
     }

@@ -12,6 +12,12 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// The server finishes the commit of an interrupted run. A comparison that began earlier would take its rows for the
 /// edits of devices.
 pub fn wait_for_other_import(client: &mut AdminClient) -> Result<(), AdminError> {
+    begin_bulk_load(client)?;
+    client.commit_staged_writes(SegmentLayout::Single).map(drop)
+}
+
+/// Waits until no other bulk load is open.
+pub fn begin_bulk_load(client: &mut AdminClient) -> Result<(), AdminError> {
     let mut has_waited = false;
     loop {
         match client.stage_writes(Vec::new()) {
@@ -21,7 +27,7 @@ pub fn wait_for_other_import(client: &mut AdminClient) -> Result<(), AdminError>
                 }
                 std::thread::sleep(RETRY_INTERVAL);
             }
-            result => return result.and_then(|_| client.commit_staged_writes(SegmentLayout::Single)).map(drop),
+            result => return result.map(drop),
         }
     }
 }
