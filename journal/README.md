@@ -122,6 +122,7 @@ Each file has one decision: its problem, the options with their numbers, and wha
 | [The import refuses where it guessed](import-guesses.md) | Current |
 | [Exporting a history](history-export.md) | Current |
 | [Undoing one mistake](undo.md) | Current |
+| [Moving a patient to another site, and back](transfer.md) | Current |
 
 ## Tests
 

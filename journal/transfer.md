@@ -26,7 +26,9 @@ A member that both sites only incremented gets each increment once. In a conflic
 `overwrote`, as a late write of a device is; this also restores a record that the first site deleted when she left. A test
 sends late, repeated and reordered files among three sites, for 300 seeds.
 
-Ids such as `17` exist at every site, so records without a shared write are not merged unless the operator says so. A record
+Ids such as `17` exist at every site, so records without a shared write are not merged unless the operator says so. My first
+version missed that a site may delete the record and give its id to another patient, who then got her edits; only writes
+since the last creation now count. A record
 that began as an import of one of the other's states counts as related, since that was the way to move one.
 
 ## Keys

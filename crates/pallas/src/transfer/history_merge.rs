@@ -9,6 +9,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use pallas_codec::entry::{LogEntry, Operation, RecordKey};
 use pallas_model::record::apply_operation;
+use pallas_server::admin::corrections::UNDO_AUTHOR_PREFIX;
 use pallas_wire::write::{Change, IMPORT_DEVICE_NAME};
 
 use super::record::get_device_name;
@@ -60,8 +61,13 @@ impl<'a> HistoryPair<'a> {
         Self { local, incoming }
     }
 
-    pub fn is_related(&self) -> bool {
+    pub fn has_shared_write(&self) -> bool {
         self.local.is_shared.contains(&true)
+    }
+
+    /// Returns false also if a site has deleted the record, and may have used its id for another subject since.
+    pub fn is_related(&self) -> bool {
+        self.local.has_shared_write_since_creation() && self.incoming.has_shared_write_since_creation()
     }
 
     /// Returns the writes that continue the local history. A last one of `author` at `time_ms` may correct the result.
@@ -113,7 +119,7 @@ impl<'a> HistoryPair<'a> {
             false => apply_operation(state.as_ref(), Operation::Patch, &sums).unwrap_or(state),
         };
         let [local, incoming] = [local, replay_history(self.incoming.history)].map(set_counters);
-        let is_created_twice = !self.is_related() && local.is_some() && incoming.is_some();
+        let is_created_twice = !self.has_shared_write() && local.is_some() && incoming.is_some();
         // The site that has had all shared writes first has seen how their conflicts ended.
         let side = std::cmp::min_by_key(&self.incoming, &self.local, |side| side.count_late_shared_writes());
         merge_states(key, &if is_created_twice { EMPTY_OBJECT } else { side.replay_shared_writes() }, &local, &incoming)
@@ -161,6 +167,20 @@ impl<'a> Side<'a> {
             let after = apply_entry(state, entry);
             Some(Step { entry, is_shared, before: std::mem::replace(state, after.clone()), after })
         })
+    }
+
+    /// A write that only restores the deleted record is no creation.
+    fn has_shared_write_since_creation(&self) -> bool {
+        let (mut last_state, mut has_shared_write) = (None, false);
+        for step in self.list_steps() {
+            let is_creation = step.before.is_none()
+                && step.after.is_some()
+                && !step.entry.device.starts_with(UNDO_AUTHOR_PREFIX)
+                && !are_states_equal(&last_state, &step.after);
+            has_shared_write = step.is_shared || has_shared_write && !is_creation;
+            last_state = step.after.or(last_state);
+        }
+        has_shared_write
     }
 
     /// Counts the shared writes that follow one which is not shared.
@@ -279,6 +299,19 @@ mod tests {
         assert!(!HistoryPair::new(&fleet.sites[0], &fleet.sites[2]).is_related());
         assert_eq!([fleet.send(1, 0), fleet.send(0, 1), fleet.send(2, 0), fleet.send(0, 2)], [0, 0, 1, 0]);
         assert_eq!([fleet.read(1), fleet.read(2)], [json!({"a": 1, "n": 22}), json!({"a": 9, "n": 22, "b": 2})]);
+    }
+
+    #[test]
+    fn an_id_that_is_used_again_names_another_subject_and_a_restored_record_does_not() {
+        for (name, expected) in [("Ben", false), ("Ana", true)] {
+            let mut fleet = Fleet::new(json!({"name": "Ana"}));
+            fleet.write(0, Delete, Value::Null);
+            fleet.write(0, Put, json!({"name": name}));
+            fleet.write(1, Patch, json!({"allergy": "penicillin"}));
+            for (local, incoming) in [(0, 1), (1, 0)] {
+                assert_eq!(HistoryPair::new(&fleet.sites[local], &fleet.sites[incoming]).is_related(), expected);
+            }
+        }
     }
 
     /// Each site edits its own member and all increment one counter. Files arrive late, out of order, and repeatedly.

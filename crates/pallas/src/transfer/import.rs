@@ -23,7 +23,7 @@ use crate::export::list_chunk_keys;
 /// The number of unrelated records that an error names.
 const MAX_NAMED_RECORDS: usize = 20;
 
-/// What to do with a record whose id the site already uses, although their histories share no write.
+/// What to do with a record whose id the site already uses, although their histories share no write since their creation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum UnrelatedPolicy {
     /// Leave it out: they are different subjects
@@ -157,7 +157,7 @@ impl Importer<'_> {
         let skip_record = |result| Ok((RecordReport { key: key.clone(), result, conflicts: 0 }, Vec::new()));
         // Only a record that was knowingly created after its erasure may continue.
         let is_erased = server.summarize_records(vec![key.clone()])?[0].is_erased;
-        if is_erased && (!pair.is_related() || HistoryPair::new(deletions, &incoming.record).is_related()) {
+        if is_erased && (!pair.is_related() || HistoryPair::new(deletions, &incoming.record).has_shared_write()) {
             return skip_record(RecordResult::Erased);
         } else if !local.is_empty() && !pair.is_related() && self.unrelated_policy != Some(UnrelatedPolicy::Merge) {
             return skip_record(RecordResult::Unrelated);
