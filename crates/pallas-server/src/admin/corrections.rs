@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use pallas_codec::entry::{LogEntry, Operation, ProducerId, RecordKey, WriteId, WritePosition};
+use pallas_codec::entry::{LogEntry, Operation, Outcome, ProducerId, RecordKey, WriteId, WritePosition};
 use pallas_server_core::erasure::SERVER_AUTHOR;
 use pallas_wire::collection::{
     ATTACHMENT_COLLECTION, CHUNK_COLLECTION, RESOLVED_CONFLICT_COLLECTION, get_owning_collection,
@@ -64,6 +64,8 @@ impl WriteSelection {
 pub struct SelectedWrites {
     /// The position of the first one of each record or attachment.
     pub first_positions: BTreeMap<RecordKey, WritePosition>,
+    /// The later writes to those that had no effect, by position. A selected write may have caused that.
+    pub failed_writes: BTreeMap<WritePosition, RecordKey>,
     /// For each author in the selected collections, the time of its write that is nearest to the selected times.
     pub nearest_times_ms: BTreeMap<Arc<str>, i64>,
 }
@@ -114,7 +116,9 @@ pub(super) fn select_writes(
 ) -> std::result::Result<SelectedWrites, StoreError> {
     let add_entry = |selected: &mut SelectedWrites, entry: LogEntry| {
         let has_values = is_portable_collection(&entry.key.collection) && entry.key.collection != CHUNK_COLLECTION;
-        if has_values && entry.outcome.is_effective() {
+        if has_values && entry.outcome == Outcome::Conflict && !selection.matches_entry(&entry) {
+            selected.failed_writes.insert(entry.position, entry.key);
+        } else if has_values && entry.outcome.is_effective() {
             selected.add_time(selection, entry.device.clone(), entry.time_ms);
             if selection.matches_entry(&entry) {
                 selected.add_key(entry.key, entry.position);
@@ -124,10 +128,14 @@ pub(super) fn select_writes(
     let mut selected = SelectedWrites::default();
     for filter in selection.list_filters() {
         for part in store.fold_entries(&filter, add_entry)? {
+            selected.failed_writes.extend(part.failed_writes);
             part.first_positions.into_iter().for_each(|(key, position)| selected.add_key(key, position));
             part.nearest_times_ms.into_iter().for_each(|(device, time)| selected.add_time(selection, device, time));
         }
     }
+    selected
+        .failed_writes
+        .retain(|position, key| selected.first_positions.get(key).is_some_and(|first| first < position));
     Ok(selected)
 }
 

@@ -15,7 +15,7 @@ use crate::correction::bulk_load::BulkLoad;
 use crate::correction::history::take_histories;
 use crate::local_time::format_time;
 use crate::undo::report::Item;
-use crate::undo::{decide_record, format_author};
+use crate::undo::{decide_record, describe_failed_write, format_author};
 
 /// The number of similar device names that an error lists.
 const MAX_LISTED_DEVICES: usize = 20;
@@ -69,6 +69,9 @@ impl UndoArguments {
             .collect_vec();
         let mut report = UndoReport { selected_records: keys.len(), ..UndoReport::default() };
         let changed_keys = self.preview_records(&mut server, &selection, &keys, &mut report)?;
+        for (position, key) in selected.failed_writes {
+            report.undecided.extend(describe_failed_write(&mut server, position, key)?);
+        }
         if !self.dry_run {
             self.revert_records(&selection, &changed_keys, &mut report)
                 .context("the undo may be incomplete; repeat the command, which reverts no write twice")?;
@@ -148,6 +151,9 @@ impl UndoArguments {
         println!("{} {changed}, and {} {undecided} for you to review.", verbs[0], verbs[1]);
         if let Some(time_ms) = report.time_ms {
             println!("To undo this undo, run it with: --device {UNDO_DEVICE_NAME} --from {time_ms} --to {time_ms}");
+            println!(
+                "Conflicts stay listed. `pallas conflicts resolve` with the same options resolves the selected ones."
+            );
         }
         Ok(())
     }

@@ -4,20 +4,20 @@ mod replay;
 pub mod report;
 
 use anyhow::Result;
-use pallas_codec::entry::{LogEntry, Operation, RecordKey};
+use pallas_codec::entry::{LogEntry, Operation, RecordKey, WritePosition};
 use pallas_model::record::validate_change;
 use pallas_server::admin::AdminClient;
 use pallas_server::admin::corrections::WriteSelection;
 use pallas_wire::attachment::Attachment;
 use pallas_wire::collection::is_reserved_collection;
-use pallas_wire::query::{Query, QueryResult};
+use pallas_wire::query::{ChangeFilter, Query, QueryResult};
 use pallas_wire::write::Change;
 
 pub use self::replay::format_author;
 use self::replay::{RecordUndo, find_first_position, plan_undo};
 use self::report::{Item, Obstacle};
 use crate::correction::history::{create_replacement, is_upload_erased, read_attachment_histories, replay_history};
-use crate::correction::merge::{Difference, list_differences};
+use crate::correction::merge::{Difference, get_text, list_differences};
 
 /// What an undo does to one record or attachment.
 #[derive(Default)]
@@ -66,6 +66,23 @@ pub fn decide_record(server: &mut AdminClient, history: &[LogEntry], selection: 
         decision.change = Some(change);
     }
     Ok(decision)
+}
+
+/// Returns `None` if the conflict at `position` is resolved.
+pub fn describe_failed_write(
+    server: &mut AdminClient,
+    position: WritePosition,
+    key: RecordKey,
+) -> Result<Option<Item>> {
+    let filter = ChangeFilter { collection: Some(key.collection), id_prefix: key.id };
+    let query = Query::Conflicts { filter, after: WritePosition(position.0 - 1), limit: 1 };
+    let Ok(QueryResult::Conflicts(page)) = server.run_query(query)?.result else { return Ok(None) };
+    Ok(page.items.into_iter().map(|conflict| conflict.entry).find(|entry| entry.position == position).map(|entry| {
+        let LogEntry { key, value, device, time_ms, .. } = entry;
+        let difference = Difference { path: Vec::new(), old: None, new: Some(get_text(&value).to_owned()) };
+        let obstacle = Obstacle::FailedWrite { device, time_ms, position };
+        Item::new(&key, Attachment::parse(&key, &value).as_ref(), difference, Some(obstacle))
+    }))
 }
 
 fn find_obstacle(

@@ -3,7 +3,7 @@
 use std::fmt;
 use std::sync::Arc;
 
-use pallas_codec::entry::RecordKey;
+use pallas_codec::entry::{RecordKey, WritePosition};
 use pallas_wire::attachment::Attachment;
 use serde::Serialize;
 use serde_json::value::RawValue;
@@ -19,7 +19,16 @@ const MAX_SHOWN_CHARACTERS: usize = 120;
 #[derive(Clone, Debug, Serialize)]
 #[serde(tag = "reason", rename_all = "snake_case")]
 pub enum Obstacle {
-    LaterEdit { device: Arc<str>, time_ms: i64 },
+    LaterEdit {
+        device: Arc<str>,
+        time_ms: i64,
+    },
+    /// A later write had no effect, and is listed as the conflict at `position`.
+    FailedWrite {
+        device: Arc<str>,
+        time_ms: i64,
+        position: WritePosition,
+    },
     HasAttachments,
     Erased,
     UploadInProgress,
@@ -99,6 +108,14 @@ impl fmt::Display for Item {
             None => return write!(formatter, ": {later} -> {earlier}"),
             Some(Obstacle::IncompleteHistory) => {
                 return write!(formatter, ": its history lacks writes that an earlier undo had");
+            }
+            Some(Obstacle::FailedWrite { device, time_ms, position }) => {
+                let time = format_time(*time_ms);
+                return write!(
+                    formatter,
+                    ": a write of {device:?} at {time} had no effect, and is conflict {}",
+                    position.0
+                );
             }
             Some(Obstacle::LaterEdit { device, time_ms }) => {
                 format!("{device:?} wrote that at {}", format_time(*time_ms))

@@ -51,14 +51,22 @@ fn an_undo_keeps_later_edits_survives_the_server_and_can_be_repeated_and_undone(
     let read_records = |server: &str| export_members(&site, &format!("--data-dir {server}"), &["id", "value"]);
     let mistaken_records = read_records("primary");
 
+    devices[3].send_request("PUT", "/v1/subscriptions/cards", &json!({"collection": "cards"}));
+    wait_until("the subscription is complete", || devices[3].send_get("/v1/subscriptions/cards").1["complete"] == true);
+
     let preview = site.run_command(&format!("undo {SELECTION} --collection stock --dry-run"));
     assert!(preview.starts_with("revert stock/ors \"count\": 507 -> 7\n"), "{preview}");
     assert_eq!(read_records("primary"), mistaken_records);
     let report = run_undo(&site, SELECTION);
     assert_eq!([&report["selected_writes"], &report["changed_records"]], [301, 301]);
     assert_eq!(list_undecided(&report), [json!(["0002", ["ward"], "later_edit"])]);
+    let position = primary.get_status()["saved_position"].as_u64();
+    wait_until("the subscription has the undo", || {
+        devices[3].send_get("/v1/subscriptions/cards").1["position"].as_u64() >= position
+    });
 
     primary.kill();
+    assert_eq!(devices[3].send_get("/v1/records/cards/0299").1["value"]["visits"], 299);
     let spare = site.start_spare("spare");
     spare.wait_for_state("serving");
     assert_eq!(devices[2].read_confirmed("cards/0002"), json!({"id": "0002", "ward": 7, "visits": 2, "note": "moved"}));
@@ -83,6 +91,7 @@ fn an_undo_restores_attachments_and_deleted_records_but_nothing_that_is_erased()
     for id in ["deleted", "erased"] {
         devices[0].save_write("DELETE", &format!("patients/{id}"), &Value::Null);
     }
+    devices[1].save_write("PATCH", "patients/deleted", &json!({"ward": 2}));
     for (id, uploader) in [("created", &devices[0]), ("used", &devices[1])] {
         devices[0].save_write("PUT", &format!("patients/{id}"), &json!({}));
         uploader.save_attachment(&format!("patients/{id}/attachments/photo"), id.into());
@@ -91,7 +100,8 @@ fn an_undo_restores_attachments_and_deleted_records_but_nothing_that_is_erased()
 
     let report = run_undo(&site, &format!("{SELECTION} --collection patients"));
 
-    assert_eq!(list_undecided(&report), [json!(["purged", [], "erased"]), json!(["used", [], "has_attachments"])]);
+    let expected = [("purged", "erased"), ("used", "has_attachments"), ("deleted", "failed_write")];
+    assert_eq!(list_undecided(&report), expected.map(|(id, reason)| json!([id, [], reason])));
     for (id, has_record, has_photo) in [
         ("deleted", true, true),
         ("replaced", true, true),
