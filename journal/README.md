@@ -90,6 +90,8 @@ Each file has one decision: its problem, the options with their numbers, and wha
 | [Pushing changes to subscriptions and streams](push.md) | Current |
 | [Snapshots](snapshots.md) | Current |
 | [Compressed subscriptions on the device](compressed-cache.md) | Current |
+| [Ward lists and stock reports](reports.md) | Current |
+| [JSON Schemas](schemas.md) | Current |
 | [Cursors that name their branch](change-cursors.md) | Current |
 | [Attachments offline](offline-attachments.md) | Current |
 
