@@ -19,6 +19,10 @@ pub(crate) enum Action {
         task: DeviceTask,
     },
     Network(NetworkAction),
+    /// A message between two devices arrives at this end of its connection.
+    PeerMessage(ConnectionId, usize),
+    /// The device with this index learns that its connection to another has closed.
+    PeerClosure(ConnectionId, usize),
     ClientRequest,
     Tick,
 }

@@ -64,6 +64,9 @@ pub enum Situation {
     HistoryRekeyed,
     MessageFuzzed,
     StoredRowFuzzed,
+    CredentialRenewed,
+    CopiesTampered,
+    TeamDeliveredByCarrier,
 }
 
 /// Something whose occurrences a campaign reports.

@@ -49,6 +49,9 @@ struct Arguments {
     /// Give every server two addresses.
     #[arg(long, global = true)]
     second_addresses: bool,
+    /// Connect the devices that have no server to each other.
+    #[arg(long, global = true)]
+    relay: bool,
     /// The number of threads. The default is one for each core.
     #[arg(long, global = true, default_value_t = 0, hide_default_value = true)]
     jobs: usize,
@@ -87,6 +90,7 @@ fn main() -> ExitCode {
         rekeys,
         uploads,
         second_addresses,
+        relay,
         jobs,
     } = Arguments::parse();
     if !SUPPORTS_MUTATIONS && (mutation.is_some() || matches!(command, Some(Command::Mutations))) {
@@ -115,6 +119,7 @@ fn main() -> ExitCode {
         is_rekey_forced: rekeys,
         is_upload_forced: uploads,
         has_second_addresses: second_addresses,
+        has_relay: relay,
     };
     let is_success = match command {
         None => run_campaign(seeds, |seed| run_seed(seed, options)),

@@ -35,6 +35,8 @@ pub struct Options {
     pub is_upload_forced: bool,
     /// Gives every server two addresses, to each of which the devices connect (rule S10).
     pub has_second_addresses: bool,
+    /// Connects the devices that have no server to each other, one of which tampers with copies (rules P1 to P6).
+    pub has_relay: bool,
 }
 
 /// A deliberate bug that the checks must catch.

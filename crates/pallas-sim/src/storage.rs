@@ -7,6 +7,7 @@ use pallas_device_core::space::SpaceUsage;
 use pallas_device_core::storage::{Storage, StorageError, Table, Transaction};
 use pallas_device_store::{Damage, FileName, LogConfig, LogStorage, MemoryDisk, Side};
 use pallas_wire::envelope::Envelope;
+use pallas_wire::relay::CopyHeader;
 use pallas_wire::stripe::FragmentId;
 use rand::Rng;
 
@@ -145,6 +146,17 @@ impl SimulatedStorage {
         let has_chunk = |id: &str| matches!(self.get(Table::Content, format!("chunk/{id}").as_bytes()), Ok(Some(_)));
         let writes = values.filter_map(|value| Some(postcard::from_bytes::<Envelope>(value.get(1..)?).ok()?.write));
         writes.filter(|write| write.find_missing_content().is_none_or(has_chunk)).map(|write| write.id).collect()
+    }
+
+    /// Lists the writes in the readable copies of other devices.
+    pub fn list_copied_writes(&self) -> Vec<WriteId> {
+        // The key of a series has 4 bytes.
+        let keys = self.list_rows(Table::Custody).into_iter().filter(|key| key.len() > 4);
+        let values = keys.filter_map(|key| self.get(Table::Custody, &key).ok()?);
+        let headers = values.filter_map(|value| postcard::from_bytes::<CopyHeader>(value.get(1..)?).ok());
+        headers
+            .flat_map(|header| header.get_sequences().map(move |sequence| WriteId { sequence, ..header.first }))
+            .collect()
     }
 
     pub fn has_fragment(&self, id: FragmentId) -> bool {

@@ -1,7 +1,7 @@
 //! The fixed quick set of seeds.
 
-use pallas_sim::Options;
 use pallas_sim::campaign::{run_seed, run_seeds};
+use pallas_sim::{Counter, Options, Situation};
 
 #[test]
 fn the_quick_set_has_no_violation() {
@@ -12,6 +12,17 @@ fn the_quick_set_has_no_violation() {
 fn servers_with_two_addresses_cause_no_violation() {
     let options = Options { has_second_addresses: true, ..Options::default() };
     assert_eq!(run_seeds(0..100, |seed| run_seed(seed, options)).violations, [].into());
+}
+
+#[test]
+fn carriers_cause_no_violation_with_erasures_and_forced_recoveries() {
+    let options = Options { has_relay: true, ..Options::default() };
+    let flood_options = Options { is_flood_forced: true, is_erasure_forced: true, ..options };
+    let report = run_seeds(0..60, |seed| run_seed(seed, if seed % 3 == 0 { flood_options } else { options }));
+    assert_eq!(report.violations, [].into());
+    for situation in [Situation::TeamDeliveredByCarrier, Situation::CopiesTampered, Situation::CredentialRenewed] {
+        assert!(report.occurrences.contains_key(&Counter::Site(situation)), "{situation:?} occurs in no seed");
+    }
 }
 
 #[test]

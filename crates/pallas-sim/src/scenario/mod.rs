@@ -10,6 +10,7 @@ mod backup;
 mod blocked_restore;
 mod erasure;
 mod forced_recovery;
+mod outreach;
 mod partial_copies;
 mod readiness;
 mod recoverability;
@@ -79,6 +80,7 @@ impl Scenario<'_> {
         self.world.end_faults();
         self.heal_enough_devices()?;
         self.heal_all_devices()?;
+        self.verify_custody()?;
         self.verify_uploads()?;
         self.verify_erasures()?;
         self.complete_copy()?;

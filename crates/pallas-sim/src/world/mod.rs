@@ -5,6 +5,7 @@ mod device;
 mod erasure;
 mod faults;
 mod network;
+mod peers;
 mod process;
 mod rekeys;
 mod releases;
@@ -22,6 +23,8 @@ use rand::Rng;
 pub(crate) use self::device::DeviceNode;
 use self::faults::FaultPlan;
 pub(crate) use self::network::{Cut, Network};
+pub(crate) use self::peers::FAULTY_CARRIER;
+use self::peers::PeerNetwork;
 use self::rekeys::{RekeyPlan, create_keyring};
 use self::releases::ReleasePlan;
 pub(crate) use self::server::{ServerDisk, ServerNode, SiteBackup};
@@ -53,6 +56,7 @@ impl Credential {
 pub(crate) struct World {
     pub environment: Environment,
     pub network: Network,
+    pub peers: PeerNetwork,
     pub servers: Vec<ServerNode>,
     /// The site's devices, followed by their clones.
     pub devices: Vec<DeviceNode>,
@@ -86,6 +90,7 @@ impl World {
         environment.keyring = create_keyring(&site, &fleet_key);
         Self {
             network: Network::default(),
+            peers: PeerNetwork::default(),
             servers: (0..SERVER_COUNT).map(|index| ServerNode::new(&mut environment, index)).collect(),
             devices: (0..environment.settings.device_count)
                 .map(|index| DeviceNode::new(&mut environment, index))
@@ -120,6 +125,8 @@ impl World {
                 Action::Server { index, process_id, task } => self.run_server_task(index, process_id, task),
                 Action::Device { index, process_id, task } => self.run_device_task(index, process_id, task),
                 Action::Network(action) => self.run_network_action(action),
+                Action::PeerMessage(connection, end) => self.deliver_peer_message(connection, end),
+                Action::PeerClosure(connection, index) => self.report_peer_closure(connection, index),
                 Action::ClientRequest => self.issue_random_request(),
                 Action::Tick => self.run_tick(),
             }
@@ -150,6 +157,9 @@ impl World {
         self.set_restore_policy();
         self.run_due_rekeys();
         self.discover_servers(TICK_INTERVAL);
+        if self.environment.options.has_relay {
+            self.update_peer_network();
+        }
         self.environment.schedule_action(TICK_INTERVAL, Action::Tick);
     }
 

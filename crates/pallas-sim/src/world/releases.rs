@@ -65,6 +65,11 @@ fn get_release(upgrade_time: Option<Duration>) -> Release {
 }
 
 impl World {
+    /// Returns whether the device and all servers run the current release.
+    pub fn is_current_release(&self, device: usize) -> bool {
+        (0..SERVER_COUNT).all(|server| self.release_plan.negotiate_release(server, device) == Release::CURRENT)
+    }
+
     pub(super) fn run_due_upgrades(&mut self) {
         let now = self.environment.now;
         self.upgrade_nodes(now);

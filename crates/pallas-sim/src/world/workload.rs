@@ -135,7 +135,7 @@ impl World {
 
     pub(super) fn is_revocation_committed(&self, index: usize) -> bool {
         let committed = self.monitor.register.get_branch_value(0);
-        committed.is_some_and(|value| value.membership.revocations.contains(self.devices[index].member.device_key))
+        committed.is_some_and(|value| value.membership.revocations.contains(self.devices[index].credential.peer.key))
     }
 
     fn start_read(&mut self, index: usize, query: Query, consistency: Consistency) {

@@ -140,6 +140,7 @@ impl World {
             return;
         }
         self.fuzz_store(index);
+        let relay_identity = self.create_relay_identity(index);
         let (node, environment) = (&mut self.devices[index], &mut self.environment);
         let config = AcceptorConfig {
             signing_key: node.credential.signing_key.clone(),
@@ -150,6 +151,10 @@ impl World {
         let result =
             if environment.now < node.read_failure_end { node.storage.reopen_with_read_errors(rng) } else { Ok(()) };
         let result = result.and_then(|()| Device::load(config, node.credential.peer.clone(), &mut node.storage, rng));
+        let result = result.and_then(|mut machine| {
+            let enable_relay = |identity| machine.enable_relay(identity, &mut node.storage, rng);
+            relay_identity.map_or(Ok(()), enable_relay).map(|()| machine)
+        });
         node.storage.set_unreadable(false);
         let machine = match result {
             Ok(machine) => machine,
@@ -177,6 +182,10 @@ impl World {
             shown_versions: Vec::new(),
             is_syncing: false,
         });
+        // The search for a server starts with the first poll.
+        if environment.options.has_relay {
+            self.run_transaction(index, |_, _, _| Ok(()));
+        }
     }
 
     /// Cuts the device's power. Nobody learns whether its open transaction is durable.
@@ -220,6 +229,7 @@ impl World {
 
     pub(super) fn pass_device_input(&mut self, index: usize, input: Input) {
         let digest_epoch = find_digest_epoch(&input);
+        self.observe_custody_reply(index, &input);
         self.run_transaction(index, |process, now, storage| process.machine.handle_input(now, storage, input));
         if let Some(epoch) = digest_epoch {
             self.monitor.partial_copies.record_request(self.devices[index].as_holder(), epoch);
@@ -296,8 +306,10 @@ impl World {
             {
                 data.take_if(|_| self.network.withholds_fragments);
             }
+            self.observe_custody_request(index, &mut message);
             self.send_device_message(index, convert_device_id(connection), &message);
         }
+        self.deliver_peer_output(index, output.peers);
         for event in output.events {
             self.environment.print_trace(format_args!("d{index} tells its app {}", Abbreviated(&event)));
             self.handle_app_event(index, epoch, event);

@@ -257,10 +257,10 @@ impl World {
     }
 
     /// Leaves enough devices for a whole voter set.
-    fn revoke_device(&mut self, server: usize, device: usize) -> Option<()> {
+    pub fn revoke_device(&mut self, server: usize, device: usize) -> Option<()> {
         let originals = &self.devices[..self.environment.settings.device_count];
         (originals.iter().filter(|node| !node.is_revoked).count() > GENESIS_VOTER_COUNT).then_some(())?;
-        let key = self.devices[device].member.device_key;
+        let key = self.devices[device].credential.peer.key;
         self.servers[server]
             .process
             .as_mut()?
@@ -268,7 +268,7 @@ impl World {
             .revoke_key(Revocation::sign(&self.site, key, None, &self.fleet_key))
             .ok()?;
         self.environment.print_trace(format_args!("s{server} revokes d{device}"));
-        self.devices.iter_mut().for_each(|node| node.is_revoked |= node.member.device_key == key);
+        self.devices.iter_mut().for_each(|node| node.is_revoked |= node.credential.peer.key == key);
         Some(())
     }
 

@@ -83,6 +83,7 @@ impl ServerNode {
 
 impl World {
     pub fn start_server(&mut self, index: usize) {
+        let chain = self.create_chain(&self.servers[index].credential);
         let (node, environment) = (&mut self.servers[index], &mut self.environment);
         node.start_time = None;
         if node.process.is_some() {
@@ -101,6 +102,7 @@ impl World {
         };
         let clock = ProcessClock::start(environment);
         let mut machine = Server::new(clock.get_local_time(environment.now), config);
+        machine.set_chain(chain);
         node.disk.values.iter().for_each(|local| machine.add_local_value(local.clone()));
         if let Some(backup) = self.backup.as_ref().filter(|_| self.is_backup_seed) {
             backup.seed_disk(&mut node.disk);
