@@ -76,6 +76,9 @@ pub struct ServeCommand {
     /// Resolution of the attendance statistics, which cover 168 slots [default: 1h]
     #[arg(long, value_name = "DURATION", help_heading = "Tuning")]
     presence_slot: Option<humantime::Duration>,
+    /// Stored size above which a merge commits by key range, and the least size of each step [default: 64MiB]
+    #[arg(long, value_name = "SIZE", help_heading = "Tuning")]
+    merge_step_size: Option<bytesize::ByteSize>,
     /// Time that the restore policy on-demand must save, or a rebuild copies everything first [default: 5s]
     #[arg(long, value_name = "DURATION", help_heading = "Tuning")]
     min_on_demand_saving: Option<humantime::Duration>,
@@ -99,6 +102,7 @@ impl ServeCommand {
         archive.max_voter_count = self.max_voters.map_or(archive.max_voter_count, usize::from);
         archive.max_ensemble_size = self.max_ensemble.map_or(archive.max_ensemble_size, usize::from);
         archive.presence_slot = self.presence_slot.map_or(archive.presence_slot, Into::into);
+        archive.merge_step_bytes = self.merge_step_size.map_or(archive.merge_step_bytes, |size| size.0);
         archive.min_on_demand_saving = self.min_on_demand_saving.map_or(archive.min_on_demand_saving, Into::into);
         let options = ServerOptions {
             credential: Credential::load(&self.credential, Role::Server)?,
