@@ -32,6 +32,7 @@ use super::rows::{Rows, merge_rows};
 use super::segment::Segment;
 use super::shared::SharedState;
 use super::snapshots::{MAX_SNAPSHOT_BYTES, SnapshotCollector};
+use super::stored_terms::collect_terms;
 use super::stripe::{BlockMetadata, Snapshot, StripeSink, encode_block_stripe};
 use super::view::View;
 use super::workers::{Priority, map_in_parallel, release_free_memory};
@@ -319,11 +320,16 @@ impl<'a> SegmentBuilder<'a> {
             value_references: values.iter().map(|value| value.reference).collect(),
             snapshots,
             lost_entry_count: self.view.count_lost_entries(),
-            outline_index_ids: None,
+            ..BlockMetadata::default()
         };
         let encode = || match self.encode_outlined_stripe(dictionary, &entries, &mut metadata)? {
             Some(stripe) => Ok(stripe),
-            None => encode_block_stripe(&self.files.keyring, dictionary, &entries, &metadata),
+            None => {
+                if segment_raw_bytes >= MIN_COMPACT_SEGMENT_BYTES {
+                    metadata.terms = collect_terms(&entries, &self.view.list_definitions().unique().collect_vec())?;
+                }
+                encode_block_stripe(&self.files.keyring, dictionary, &entries, &metadata)
+            }
         };
         let (id, stripe) = self.limiter.run_encoder(&entries, encode)?;
         let (name, stripe_size) = (FileName { kind: FileKind::Block, id }, stripe.len() as u64);

@@ -26,7 +26,7 @@ use super::workers::{Priority, map_in_parallel};
 
 struct IngestedBlock {
     collections: RangeInclusive<String>,
-    /// `None` if the attempt failed.
+    /// `None` if the block is left to the indexer.
     candidate_files: HashMap<IndexDefinition, Option<Arc<PageFile>>>,
 }
 
@@ -108,8 +108,11 @@ impl IndexPrefetcher {
     }
 }
 
-/// A block with too many candidates is left to the indexer.
+/// A block with stored candidates, or with too many, is left to the indexer.
 fn write_candidates(files: &FileSet, block: &Block, definitions: &[&IndexDefinition]) -> Result<Vec<Arc<PageFile>>> {
+    if block.read_stored_candidates(definitions)?.is_some() {
+        return Ok(Vec::new());
+    }
     let write_file = |candidates: &BlockCandidates| {
         PageFileWriter::new(files, FileName::create_temporary()).finish_with_content(candidates)
     };

@@ -83,7 +83,9 @@ impl SegmentIndexer<'_> {
             self.add_candidate(definitions[index], candidate, &mut writers[index])
         };
         for block in blocks {
-            let Some(candidate_lists) = prefetcher.read_candidates(block, definitions) else {
+            let Some(candidate_lists) =
+                block.read_stored_candidates(definitions)?.or_else(|| prefetcher.read_candidates(block, definitions))
+            else {
                 visit_candidates(block.scan_all(), definitions, &mut add_candidate)?;
                 continue;
             };

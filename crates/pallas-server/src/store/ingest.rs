@@ -20,6 +20,7 @@ use super::file_name::{FileKind, FileName};
 use super::files::FileSet;
 use super::page_file::PageFile;
 use super::page_writer::PageFileWriter;
+use super::stored_terms::StoredTerms;
 use super::stripe::{BlockMetadata, StripePayload, decrypt_payload};
 use super::workers::{Priority, map_in_parallel};
 
@@ -42,8 +43,9 @@ struct EncodedBlock {
     stripe_size: u64,
     block: bytes::Bytes,
     metadata: BlockMetadata,
-    /// Serializing `metadata` omits this part of it.
+    /// Serializing `metadata` omits these parts of it.
     outline_index_ids: Option<Vec<Hash>>,
+    terms: Vec<StoredTerms>,
     form: BlockForm,
 }
 
@@ -79,7 +81,7 @@ pub(super) struct Ingester {
 impl Ingester {
     pub fn ingest_stripe(&self, files: &FileSet, stripe: &[u8], form: BlockForm) -> Result<()> {
         let (stripe_hash, stripe_size) = (Hash::compute(stripe), stripe.len() as u64);
-        let (block, metadata, form) = match decrypt_payload(&files.keyring, stripe)? {
+        let (block, mut metadata, form) = match decrypt_payload(&files.keyring, stripe)? {
             StripePayload::Block { block, metadata } => (block, BlockMetadata::decode(&metadata)?, form),
             StripePayload::Outlined(outlined) => {
                 outlined.decode_parts().map(|(block, metadata)| (block, metadata, form))?
@@ -94,8 +96,11 @@ impl Ingester {
                 return self.ingest_deferred_blocks(files, header.dictionary_hash);
             }
         };
-        let outline_index_ids = metadata.outline_index_ids.clone();
-        self.ingest_block(files, &EncodedBlock { stripe_hash, stripe_size, block, metadata, outline_index_ids, form })
+        let (outline_index_ids, terms) = (metadata.outline_index_ids.clone(), std::mem::take(&mut metadata.terms));
+        self.ingest_block(
+            files,
+            &EncodedBlock { stripe_hash, stripe_size, block, metadata, outline_index_ids, terms, form },
+        )
     }
 
     /// Opens the decoded form of the block in the stripe `id`, or else its compact form, or else its outline.
@@ -188,6 +193,7 @@ impl Ingester {
             && let Some(sections) = split_sections(block)?
         {
             let mut writer = BlockWriter::new(files, FileName { kind: FileKind::CompactBlock, id });
+            writer.set_terms(&encoded.terms);
             sections.iter().try_for_each(|section| writer.push_section(dictionary, section))?;
             let name = writer.finish(metadata, stripe_size, Some(dictionary_hash))?.file.name;
             self.state.lock().last_compact_blocks.insert(dictionary_hash, name);

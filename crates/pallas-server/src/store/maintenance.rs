@@ -1,5 +1,6 @@
 //! The background thread that builds missing secondary indexes, and decodes compact blocks.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, SyncSender, sync_channel};
 use std::thread::JoinHandle;
@@ -17,6 +18,13 @@ use super::workers::Priority;
 
 /// Compact blocks are decoded this long after their installation, so that the outboxes drain first.
 const DECODING_DELAY: Duration = Duration::from_secs(if cfg!(test) { 3600 } else { 45 });
+
+/// A block is decoded at once when reads have decoded this share of its size, as those of a long drain soon have.
+const HOT_BLOCK_SHARE: f64 = 0.5;
+const HOT_BLOCK_CHECK_INTERVAL: Duration = Duration::from_secs(if cfg!(test) { 3600 } else { 1 });
+
+/// The view switches to the decoded forms after this many blocks. Each switch opens all blocks again.
+const BLOCKS_PER_SWITCH: usize = 16;
 
 /// Dropping this handle waits for the thread, so that a closed store no longer touches its directory.
 pub(super) struct Maintenance {
@@ -53,8 +61,9 @@ fn serve_requests(shared: &SharedState, requests: &Receiver<()>) {
     let (mut prefetcher, mut compact_blocks, mut decoding_start) =
         (IndexPrefetcher::default(), Vec::new(), Instant::now());
     loop {
-        let is_idle = compact_blocks.is_empty();
-        let timeout = if is_idle { Duration::MAX } else { decoding_start.saturating_duration_since(Instant::now()) };
+        let (is_idle, is_next_hot) = (compact_blocks.is_empty(), move_hot_block_to_end(shared, &mut compact_blocks));
+        let delay = if is_next_hot { Duration::ZERO } else { decoding_start.saturating_duration_since(Instant::now()) };
+        let timeout = if is_idle { Duration::MAX } else { delay.min(HOT_BLOCK_CHECK_INTERVAL) };
         let result = match requests.recv_timeout(timeout) {
             Ok(()) => {
                 if is_idle {
@@ -62,8 +71,10 @@ fn serve_requests(shared: &SharedState, requests: &Receiver<()>) {
                 }
                 shared.run_with_repair(|| run_pass(shared, &mut prefetcher))
             }
+            Err(RecvTimeoutError::Timeout) if timeout < delay => Ok(()),
             Err(RecvTimeoutError::Timeout) => {
-                Priority::Background.run_on_new_thread(|| decode_next_block(shared, &mut compact_blocks))
+                let priority = if is_next_hot { Priority::Normal } else { Priority::Background };
+                priority.run_on_new_thread(|| decode_next_block(shared, &mut compact_blocks))
             }
             Err(RecvTimeoutError::Disconnected) => return,
         };
@@ -102,7 +113,20 @@ pub(super) fn list_compact_blocks(shared: &SharedState) -> Vec<Hash> {
     blocks.map(|block| block.file.name.id).collect()
 }
 
-/// Writes the decoded form of one of `compact_blocks`. After the last, the view switches to the decoded forms.
+/// Moves the one of `compact_blocks` that reads have decoded most to the end, and returns true, if that one is hot.
+pub(super) fn move_hot_block_to_end(shared: &SharedState, compact_blocks: &mut [Hash]) -> bool {
+    let (view, pending) = (shared.get_view(), HashSet::<&Hash>::from_iter(&*compact_blocks));
+    let blocks = view.segments.iter().flat_map(|segment| segment.list_compact_blocks());
+    let shares = blocks
+        .filter(|block| pending.contains(&block.file.name.id))
+        .map(|block| (block.file.get_missed_bytes() as f64 / block.summary.raw_bytes as f64, block.file.name.id));
+    let hottest =
+        shares.filter(|&(share, _)| share >= HOT_BLOCK_SHARE).max_by(|left, right| left.0.total_cmp(&right.0));
+    let index = hottest.and_then(|(_, id)| compact_blocks.iter().position(|&other| other == id));
+    index.inspect(|&index| compact_blocks.swap(index, compact_blocks.len() - 1)).is_some()
+}
+
+/// Writes the decoded form of the last of `compact_blocks`.
 pub(super) fn decode_next_block(shared: &SharedState, compact_blocks: &mut Vec<Hash>) -> Result<()> {
     let (view, id) = (shared.get_view(), compact_blocks.pop());
     let mut blocks = view.segments.iter().flat_map(|segment| segment.list_compact_blocks());
@@ -111,7 +135,13 @@ pub(super) fn decode_next_block(shared: &SharedState, compact_blocks: &mut Vec<H
         shared.files.check_free_space(block.estimate_copy_size() * (compact_blocks.len() as u64 + 1))?;
         shared.run_with_repair(|| block.write_decoded_form(&shared.files))?;
     }
-    if compact_blocks.is_empty() { reopen_compact_segments(shared) } else { Ok(()) }
+    if compact_blocks.len().is_multiple_of(BLOCKS_PER_SWITCH) {
+        reopen_compact_segments(shared)?;
+    }
+    if compact_blocks.is_empty() {
+        tracing::info!("the record store has decoded its compact blocks");
+    }
+    Ok(())
 }
 
 fn reopen_compact_segments(shared: &SharedState) -> Result<()> {
@@ -124,7 +154,6 @@ fn reopen_compact_segments(shared: &SharedState) -> Result<()> {
     let writer = shared.writer_lock.lock();
     let previous = shared.publish_view(View { segments: segments.into(), ..View::clone(&shared.get_view()) });
     drop((writer, previous));
-    tracing::info!("the record store has decoded its compact blocks");
     Ok(())
 }
 

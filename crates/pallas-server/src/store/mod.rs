@@ -40,6 +40,7 @@ mod shared;
 mod snapshots;
 mod staged_run;
 mod staging;
+mod stored_terms;
 mod stripe;
 mod table;
 mod tail;

@@ -4,6 +4,7 @@ use std::any::Any;
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use pallas_codec::keyring::{KeyId, Keyring};
@@ -17,7 +18,7 @@ use super::error::{Result, StoreError};
 use super::file_name::FileName;
 use super::page::{PageCodec, PageLocation};
 
-pub(super) const FORMAT: Format = Format::new("page file", 5);
+pub(super) const FORMAT: Format = Format::new("page file", 6);
 
 /// Holds the version byte and the root's location, padded with zeros, and then the id of the file's key.
 pub(super) const HEADER_SIZE: usize = 24;
@@ -67,11 +68,13 @@ pub(super) struct PageFile {
     keyring: Keyring,
     codec: OnceLock<PageCodec>,
     caches: Arc<PageCaches>,
+    /// The size of the pages of rows that reads have loaded because the cache lacked them.
+    missed_bytes: AtomicU64,
 }
 
 impl PageFile {
     pub fn new(name: FileName, path: PathBuf, keyring: Keyring, caches: Arc<PageCaches>) -> Self {
-        Self { name, path, keyring, codec: OnceLock::new(), caches }
+        Self { name, path, keyring, codec: OnceLock::new(), caches, missed_bytes: AtomicU64::new(0) }
     }
 
     /// An existing file keeps its key, so a rekey invalidates none. A new one gets the newest key.
@@ -137,9 +140,16 @@ impl PageFile {
             return Ok(page);
         }
         let (page, memory_bytes) = read_page()?;
+        if matches!(caching, Caching::Rows) {
+            self.missed_bytes.fetch_add(memory_bytes, Ordering::Relaxed);
+        }
         let page = Arc::new(page);
         cache.insert(cache_key, page.clone(), memory_bytes);
         Ok(page)
+    }
+
+    pub fn get_missed_bytes(&self) -> u64 {
+        self.missed_bytes.load(Ordering::Relaxed)
     }
 
     pub fn report_damage(&self) -> StoreError {

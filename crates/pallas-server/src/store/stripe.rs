@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::error::{Result, StoreError};
 use super::outlined_stripe::OutlinedBlock;
+use super::stored_terms::StoredTerms;
 
 pub(super) const FORMAT: Format = Format::new("segment stripe", 2);
 pub(super) const CIPHER_DOMAIN: &str = "pallas segment stripe";
@@ -64,6 +65,9 @@ pub(super) struct BlockMetadata {
     /// The indexes that the stripe's outline has, or `None` without one.
     #[serde(skip)]
     pub outline_index_ids: Option<Vec<Hash>>,
+    /// If there are any, they follow the other fields, where release 0.4 ignores them.
+    #[serde(skip)]
+    pub terms: Vec<StoredTerms>,
 }
 
 /// Names the stripe with the value of the entry at `position`. In its block, that entry has an empty value.
@@ -89,7 +93,9 @@ pub(super) struct Snapshot {
 
 impl BlockMetadata {
     pub fn encode_verified(&self) -> Result<Bytes> {
-        let encoded = compress(&postcard::to_stdvec(self).expect("postcard supports block metadata"));
+        let serialized =
+            if self.terms.is_empty() { postcard::to_stdvec(self) } else { postcard::to_stdvec(&(self, &self.terms)) };
+        let encoded = compress(&serialized.expect("postcard supports block metadata"));
         Self::decode(&encoded)
             .is_ok_and(|actual| actual == *self)
             .then(|| encoded.into())
@@ -98,7 +104,10 @@ impl BlockMetadata {
 
     pub fn decode(encoded: &[u8]) -> Result<Self> {
         let serialized = decompress(encoded, MAX_BLOCK_RAW_SIZE).map_err(|error| FORMAT.report_corruption(error))?;
-        Ok(postcard::from_bytes(&serialized).map_err(|error| FORMAT.report_corruption(error))?)
+        let (metadata, suffix) =
+            postcard::take_from_bytes(&serialized).map_err(|error| FORMAT.report_corruption(error))?;
+        let terms = if suffix.is_empty() { Ok(Vec::new()) } else { postcard::from_bytes(suffix) };
+        Ok(Self { terms: terms.map_err(|error| FORMAT.report_corruption(error))?, ..metadata })
     }
 }
 

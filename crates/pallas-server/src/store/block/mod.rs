@@ -15,6 +15,7 @@ use fastbloom::BloomFilter;
 use pallas_codec::block::Dictionary;
 use pallas_codec::entry::{LogEntry, Operation, Outcome, ProducerId, RecordKey, WriteId, WritePosition};
 use pallas_codec::hash::Hash;
+use pallas_wire::index::IndexDefinition;
 use pallas_wire::write::Receipt;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -25,6 +26,8 @@ use super::PositionRange;
 use super::error::Result;
 use super::file_name::{FileKind, FileName};
 use super::files::FileSet;
+use super::index_candidates::BlockCandidates;
+use super::indexer::compute_index_id;
 use super::layer::Order;
 use super::page::PageLocation;
 use super::page_file::{Caching, PageFile};
@@ -135,6 +138,8 @@ struct LocalTables {
     key_filter: PageLocation,
     last_sequences: PageLocation,
     value_references: PageLocation,
+    /// The [`BlockCandidates`] of each index whose terms the stripe of a compact block has, by the id of that index.
+    candidates: Vec<(Hash, PageLocation)>,
 }
 
 pub(super) struct Block {
@@ -144,7 +149,7 @@ pub(super) struct Block {
 }
 
 enum EntrySource {
-    Local(LocalTables),
+    Local(Box<LocalTables>),
     Remote(RemoteReader),
 }
 
@@ -161,7 +166,7 @@ impl Block {
             let dictionary = find_dictionary(hash)?.ok_or_else(|| file.report_damage())?;
             tables.entries.page_decoder = Some(create_section_decoder(dictionary));
         }
-        Ok(Self { summary, file, source: EntrySource::Local(tables) })
+        Ok(Self { summary, file, source: EntrySource::Local(tables.into()) })
     }
 
     /// `file` is the compact form that the block may get.
@@ -348,6 +353,15 @@ impl Block {
             EntrySource::Local(tables) => self.file.read_page(tables.value_references),
             EntrySource::Remote(reader) => Ok(reader.get_outline().value_references.clone()),
         }
+    }
+
+    /// Returns the candidates for each of `definitions`, if the block has them all without being decoded.
+    pub fn read_stored_candidates(&self, definitions: &[&IndexDefinition]) -> Result<Option<Vec<BlockCandidates>>> {
+        let (file, tables) = self.get_local_tables()?;
+        let find_page = |index_id| tables.candidates.iter().find(|(id, _)| *id == index_id);
+        let pages: Option<Vec<_>> =
+            definitions.iter().map(|definition| find_page(compute_index_id(definition))).collect();
+        pages.map(|pages| pages.into_iter().map(|&(_, location)| file.read_page(location)).collect()).transpose()
     }
 
     /// Returns the snapshots that are valid in a log with `lost_entry_count` lost entries.

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use fastbloom::BloomFilter;
+use itertools::Itertools;
 use pallas_codec::block::Dictionary;
 use pallas_codec::entry::{LogEntry, ProducerId};
 use pallas_codec::hash::Hash;
@@ -19,6 +20,7 @@ use crate::store::file_name::FileName;
 use crate::store::files::FileSet;
 use crate::store::page::PageLocation;
 use crate::store::page_writer::PageFileWriter;
+use crate::store::stored_terms::StoredTerms;
 use crate::store::stripe::BlockMetadata;
 use crate::store::table::{MAX_PAGE_ROWS, Row, Table};
 
@@ -38,6 +40,7 @@ pub struct BlockWriter<'a> {
     open_page_length: usize,
     page_locations: Vec<PageLocation>,
     has_sections: bool,
+    terms: &'a [StoredTerms],
     rows: LookupRows,
 }
 
@@ -52,6 +55,8 @@ struct LookupRows {
     conflict_pointers: Vec<EntryPointer>,
     receipts: Vec<Receipt>,
     key_hashes: Vec<u64>,
+    /// `None` unless the block has stored terms.
+    record_ids: Option<Vec<String>>,
 }
 
 impl LookupRows {
@@ -62,6 +67,7 @@ impl LookupRows {
             last_key.collection.clone_from(&entry.key.collection);
             last_key.id.clone_from(&entry.key.id);
             self.key_hashes.push(hash_key(&entry.key));
+            self.record_ids.iter_mut().for_each(|ids| ids.push(entry.key.id.clone()));
         } else {
             self.is_unsorted |= entry.position <= *last_position;
         }
@@ -85,8 +91,14 @@ impl<'a> BlockWriter<'a> {
             open_page_length: 0,
             page_locations: Vec::new(),
             has_sections: false,
+            terms: &[],
             rows: LookupRows::default(),
         }
+    }
+
+    /// Has the file hold the candidates of the stripe's `terms`. Must precede the first entry.
+    pub fn set_terms(&mut self, terms: &'a [StoredTerms]) {
+        (self.terms, self.rows.record_ids) = (terms, (!terms.is_empty()).then(Vec::new));
     }
 
     pub fn push_entry(&mut self, entry: &LogEntry) {
@@ -116,7 +128,7 @@ impl<'a> BlockWriter<'a> {
         dictionary_hash: Option<Hash>,
     ) -> Result<Block> {
         self.close_page();
-        let Self { mut file, mut rows, page_locations, has_sections, .. } = self;
+        let Self { mut file, mut rows, page_locations, has_sections, terms, .. } = self;
         let entry_count = rows.receipts.len();
         if entry_count == 0 || rows.is_unsorted || rows.first_page_keys.len() != page_locations.len() {
             return Err(StoreError::InvalidBlock);
@@ -138,7 +150,10 @@ impl<'a> BlockWriter<'a> {
             dictionary_hash,
             outline_index_ids: metadata.outline_index_ids.clone(),
         };
+        let record_ids = rows.record_ids.unwrap_or_default();
+        let candidates = terms.iter().map(|terms| terms.resolve_ordinals(&record_ids));
         let tables = LocalTables {
+            candidates: candidates.map_ok(|(id, candidates)| (id, file.append_page(&candidates))).try_collect()?,
             entries: Table::write_directory(&mut file, &rows.first_page_keys.into_iter().zip(page_locations).collect()),
             all_pointers: Table::write_rows(&mut file, &rows.all_pointers),
             conflict_pointers: Table::write_rows(&mut file, &rows.conflict_pointers),
@@ -149,7 +164,7 @@ impl<'a> BlockWriter<'a> {
             last_sequences: file.append_page(&find_last_sequences(&rows.receipts)),
             value_references: file.append_page(&metadata.value_references),
         };
-        Ok(Block { file: file.finish(&(&summary, &tables))?, summary, source: EntrySource::Local(tables) })
+        Ok(Block { file: file.finish(&(&summary, &tables))?, summary, source: EntrySource::Local(tables.into()) })
     }
 
     fn close_page(&mut self) {

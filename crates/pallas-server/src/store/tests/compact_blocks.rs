@@ -11,10 +11,12 @@ use super::dictionaries::create_large_segment;
 use super::fixture::{Fixture, KEYRING};
 use super::writes::create_change;
 use crate::store::Priority;
+use crate::store::block::get_decoded_bytes;
 use crate::store::files::FileSet;
+use crate::store::index_candidates::collect_block_candidates;
 use crate::store::index_prefetch::IndexPrefetcher;
 use crate::store::ingest::{BlockForm, Ingester};
-use crate::store::maintenance::{decode_next_block, list_compact_blocks};
+use crate::store::maintenance::{decode_next_block, list_compact_blocks, move_hot_block_to_end};
 
 const DEFINITION: &str = r#"{"collection":"stock","field":"count"}"#;
 
@@ -51,6 +53,38 @@ fn answers_are_the_same_before_and_after_compact_blocks_are_decoded() {
     fixture.list_files("blocks").into_iter().try_for_each(std::fs::remove_file).unwrap();
     assert_eq!(search_all_ids(&fixture), expected_ids);
     fixture.assert_store_matches_model();
+}
+
+#[test]
+fn a_block_is_hot_after_reads_of_its_records_but_not_after_a_scan() {
+    let fixture = create_large_segment();
+    let (shared, view) = (&fixture.store.shared, fixture.store.shared.get_view());
+    let mut compact_blocks = list_compact_blocks(shared);
+    assert!(view.segments[0].list_blocks().flat_map(|block| block.scan_all()).all(|entry| entry.is_ok()));
+    assert!(!move_hot_block_to_end(shared, &mut compact_blocks));
+    fixture.assert_store_matches_model();
+    assert!(move_hot_block_to_end(shared, &mut compact_blocks));
+}
+
+#[test]
+fn a_rebuilt_block_has_the_candidates_of_a_scan_without_decoding_a_value() {
+    let mut fixture = create_indexed_fixture();
+    let expected_ids = search_all_ids(&fixture);
+    fixture.merge_segments(0..2);
+    fixture.rebuild_store();
+    let (view, definition) = (fixture.store.shared.get_view(), parse_index_definition(DEFINITION.as_bytes()).unwrap());
+    let [block] = Vec::from_iter(view.segments[0].list_compact_blocks())[..] else { panic!("expected one block") };
+
+    let decoded_bytes = get_decoded_bytes();
+    let stored = block.read_stored_candidates(&[&definition]).unwrap().unwrap().remove(0);
+    assert_eq!(get_decoded_bytes(), decoded_bytes);
+
+    let expected = collect_block_candidates(block, &[&definition]).unwrap().remove(0);
+    assert!(!expected.cursors.is_empty() && !expected.unresolved_ids.is_empty());
+    assert_eq!((stored.cursors, stored.unresolved_ids), (expected.cursors, expected.unresolved_ids));
+    assert_eq!(search_all_ids(&fixture), expected_ids);
+    let other = parse_index_definition(br#"{"collection":"stock","field":"name"}"#).unwrap();
+    assert!(block.read_stored_candidates(&[&definition, &other]).unwrap().is_none());
 }
 
 #[test]
