@@ -89,6 +89,7 @@ impl Leadership {
         RareState::TailCopied.record();
         tracing::info!(batch_count = tail.batches.len(), "saved the unsealed batches on the current ensemble");
         (tail.needs_seal, self.tail_copied_at) = (false, context.now);
+        tail.holder_sets.clear();
         self.replicator.iter_mut().for_each(Replicator::suspend);
         self.proposer
             .propose(context, &self.roster, Change::Ensemble, |value| value.extents = vec![copy.extent().clone()]);
@@ -99,11 +100,15 @@ impl Leadership {
         if context.now - self.tail_copied_at < delay || tail.batches.is_empty() || Mutation::NoTailCopy.is_enabled() {
             return false;
         }
-        // Each absent member may be one of the w that have saved a batch.
+        let has_listed_holders = !tail.holder_sets.is_empty()
+            && (tail.holder_sets.iter()).all(|(holders, min_count)| {
+                holders.iter().filter(|member| self.is_online(member)).count() >= *min_count
+            });
+        // Without inventories, each absent member may be one of the w that have saved a batch.
         let lacks_holders = |extent: &Extent| {
             let absent_count = extent.ensemble.members.iter().filter(|member| !self.is_online(member)).count();
             extent.start <= tail.restore_point.batch
-                && extent.end.is_some()
+                && extent.end.is_some_and(|end| end.batch > tail.placed_end.batch || !has_listed_holders)
                 && extent.ensemble.write_quorum < extent.ensemble.get_min_holder_count() + absent_count
         };
         (tail.needs_seal || self.value().extents.iter().any(lacks_holders))

@@ -150,10 +150,10 @@ impl ExtentReader {
         })
     }
 
-    /// Counts the recorded members that have the batch. A damaged store is a source, but no redundancy.
-    pub fn count_holders(&self, position: BatchPosition) -> usize {
+    /// Iterates over the recorded members that have the batch. A damaged store is a source, but no redundancy.
+    pub fn iter_holders(&self, position: BatchPosition) -> impl Iterator<Item = Member> {
         let recorded = self.members.iter().filter(|state| !state.is_successor);
-        recorded.filter(|state| state.get_answer(position) == Some(Answer::Present)).count()
+        recorded.filter(move |state| state.get_answer(position) == Some(Answer::Present)).map(|state| state.member)
     }
 
     fn get_source(&self, index: usize) -> &Member {

@@ -45,6 +45,8 @@ pub struct RecoveredTail {
     pub decodable_end: LogPoint,
     /// Whether one of those that stay has fewer holders in reach. A seal gives it new ones.
     pub needs_seal: bool,
+    /// The distinct sets of members that have listed a batch up to `placed_end`, each with k + 2f of its extent.
+    pub holder_sets: BTreeSet<(Vec<Member>, usize)>,
     /// The members that had not answered, and may hold the first batch after `placed_end`.
     pub unanswered_members: Vec<Member>,
     /// The parts of extents that a forced recovery gave up.
@@ -220,6 +222,12 @@ impl TailRecovery {
         if needs_seal {
             RareState::SavedBatchLeftInExtent.record();
         }
+        let placed_positions =
+            batches.iter().map(|batch| batch.end.batch).filter(|&position| position <= placed_end.batch);
+        let holder_sets = BTreeSet::from_iter(placed_positions.filter_map(|position| {
+            let reader = self.get_reader(position)?;
+            Some((reader.iter_holders(position).collect(), reader.extent().ensemble.get_min_holder_count()))
+        }));
         let first_unplaced = placed_end.batch.next();
         let answers =
             self.get_reader(first_unplaced).into_iter().flat_map(|reader| reader.iter_answers(first_unplaced));
@@ -231,6 +239,7 @@ impl TailRecovery {
             placed_end,
             decodable_end,
             needs_seal,
+            holder_sets,
             abandoned_extents,
             received_bytes: self.measure_transfer().0,
             restored_count: self.restored_count,
@@ -366,7 +375,8 @@ impl TailRecovery {
     fn count_holders(&self, position: BatchPosition) -> usize {
         self.get_reader(position).map_or(0, |reader| {
             let unknown_count = reader.count_answers(position, Some(Answer::Unknown));
-            reader.count_holders(position) + if Mutation::UnknownIsHolder.is_enabled() { unknown_count } else { 0 }
+            reader.iter_holders(position).count()
+                + if Mutation::UnknownIsHolder.is_enabled() { unknown_count } else { 0 }
         })
     }
 

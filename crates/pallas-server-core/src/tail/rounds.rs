@@ -15,11 +15,11 @@ const MIN_INTERVAL: Duration = Duration::from_millis(1);
 const MAX_INTERVAL: Duration = Duration::from_millis(25);
 /// Rounds without pause are this far apart on average, once they have used up [`BURST_CREDIT`].
 const SUSTAINED_INTERVAL: Duration = Duration::from_millis(40);
-/// Each request a second beyond the first number adds the second time, up to the third. Rounds then stay a sixth of the
-/// channel accesses.
+/// Each request a second beyond the first number adds the second time, up to the third. Rounds then stay a fifth of the
+/// channel accesses. Each further millisecond adds more than one to the latency of a request that was lost.
 const MIN_BUSY_REQUESTS_PER_SECOND: f64 = 200.0;
 const BUSY_EXTENSION_STEP: Duration = Duration::from_micros(160);
-const MAX_BUSY_EXTENSION: Duration = Duration::from_millis(50);
+const MAX_BUSY_EXTENSION: Duration = Duration::from_millis(30);
 const BURST_CREDIT: Duration = Duration::from_secs(1);
 /// On a busy cell, they are further apart by a multiple of the time that they wait beyond the usual.
 const BASELINE_QUEUE_DELAY: Duration = Duration::from_millis(12);

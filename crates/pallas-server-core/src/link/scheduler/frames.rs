@@ -8,7 +8,8 @@ use pallas_wire::time::Instant;
 use super::{AirtimeScheduler, TurnRequest};
 
 /// While a server restores, few packets belong to no turn.
-const RESTORE_FRAME: Frame = Frame { period: Duration::from_millis(500), window: Duration::from_millis(22) };
+const RESTORE_FRAME: Frame = Frame { period: Duration::from_millis(500), window: Duration::from_millis(12) };
+const SLOW_RESTORE_FRAME: Frame = Frame { window: Duration::from_millis(22), ..RESTORE_FRAME };
 /// In service, only hidden stations need frames, because they double the time to saved.
 const SERVICE_FRAME: Frame = Frame { period: Duration::from_millis(100), window: Duration::from_millis(50) };
 /// The radio of a slow device repeats a packet for up to 50 ms, which must end between the window and the slots.
@@ -30,9 +31,13 @@ impl AirtimeScheduler {
 
     pub fn get_frame(&self) -> Option<Frame> {
         let is_gated = self.gated_count as f64 > MIN_GATED_SHARE * self.devices.len() as f64;
-        let service_frame = if self.has_slow_devices { SLOW_SERVICE_FRAME } else { SERVICE_FRAME };
-        let service_frame = self.has_hidden_stations.then_some(service_frame);
-        if self.is_restoring { Some(RESTORE_FRAME) } else { service_frame }.filter(|_| is_gated)
+        let frame = match (self.is_restoring, self.has_slow_devices) {
+            (true, false) => RESTORE_FRAME,
+            (true, true) => SLOW_RESTORE_FRAME,
+            (false, false) => SERVICE_FRAME,
+            (false, true) => SLOW_SERVICE_FRAME,
+        };
+        (is_gated && (self.is_restoring || self.has_hidden_stations)).then_some(frame)
     }
 
     /// Returns the frame in which rounds and all long packets have their times.

@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
-use pallas_device_core::storage::Table;
+use pallas_device_core::storage::{Storage, Table};
 use pallas_wire::acceptor_message::AcceptorRequest;
 use pallas_wire::status::archive::Shortage;
 use pallas_wire::write::Write;
@@ -244,4 +244,30 @@ fn the_status_reports_a_shortage_while_a_copy_waits_for_space() {
 
     cluster.wait_until(|cluster| get_shortage(cluster).is_none());
     cluster.wait_for_state(restarted, Serving);
+}
+
+#[test]
+fn a_blocked_restore_copies_the_tail_only_once_a_batch_lacks_holders_in_reach() {
+    let mut cluster = Cluster::start_site(30);
+    cluster.save_write(0);
+    cluster.wait_until_sealed(0);
+    cluster.save_write(0);
+    let (voters, mut members) = (cluster.list_voters(0), cluster.list_ensemble(0));
+    members.sort_by_key(|member| voters.contains(member));
+    let extent = cluster.get_value(0).extents.last().unwrap().clone();
+    let surplus_count = members.len() - extent.ensemble.get_min_holder_count();
+    assert!(extent.ensemble.write_quorum < members.len());
+    cluster.isolate_server(0);
+    for device in &mut cluster.devices {
+        for key in device.storage.list_keys(Table::Fragments, &[], usize::MAX).unwrap() {
+            device.storage.delete(Table::Fragments, &key).unwrap();
+        }
+    }
+    let spare = cluster.start_spare(&cluster.list_devices_except(&members[..surplus_count]));
+    let is_listed = |cluster: &Cluster| cluster.get_value(spare).extents.iter().any(|other| other.id == extent.id);
+    cluster.run_for_seconds(40);
+    assert!(is_listed(&cluster));
+
+    cluster.disconnect_devices(&members[surplus_count..=surplus_count]);
+    cluster.wait_until(|cluster| !is_listed(cluster));
 }
