@@ -77,15 +77,17 @@ impl ArchiveMonitor {
         })
     }
 
-    /// Returns the size of the fragments on `device` that the sealed history of `value` does not need. After a forced
+    /// Returns the size of the fragments on `device` that the saved history of `value` does not need. After a forced
     /// recovery they may be all that is left of another branch (rule F3).
-    pub fn sum_garbage_bytes(&self, value: &RegisterValue, device: Holder<'_>) -> u64 {
+    pub fn sum_garbage_bytes(&self, history: &History, value: &RegisterValue, device: Holder<'_>) -> u64 {
         if value.version().epoch.generation > 0 {
             return 0;
         }
         let manifest = value.archive.manifest.as_ref().and_then(|root| self.manifests.get(&root.hash()));
         let is_garbage = |id: FragmentId| {
-            manifest.is_none_or(|manifest| manifest.get_stripe(id.stripe).is_none()) && device.storage.has_fragment(id)
+            manifest.is_none_or(|manifest| manifest.get_stripe(id.stripe).is_none())
+                && device.storage.has_fragment(id)
+                && history.iter_unsealed_content(value).all(|stripe| stripe.hash() != id.stripe)
         };
         device.storage.list_fragments().into_iter().filter(|&(id, _)| is_garbage(id)).map(|(_, size)| size).sum()
     }

@@ -5,9 +5,11 @@ use std::time::Duration;
 
 use pallas_codec::entry::WriteId;
 use pallas_codec::hash::Hash;
+use pallas_server_core::archive::{ArchiveEffect, ArchiveEvent, JobId, Work, WorkOutput};
 use pallas_server_core::{Effect, EncryptedBatch, Event, Server, ServerState, StoreEvent};
 use pallas_wire::acceptor_message::AcceptorResponse;
 use pallas_wire::client_message::ClientReply;
+use pallas_wire::holder_message::HolderResponse;
 use pallas_wire::ids::{BatchPosition, ConnectionId, Epoch};
 use pallas_wire::message::{DeviceBody, DeviceMessage, ServerBody, ServerMessage};
 use pallas_wire::register::ExtentId;
@@ -31,6 +33,8 @@ pub(crate) struct StallMonitor {
     chunk_batches: BTreeMap<BatchPosition, Hash>,
     acknowledgements: BTreeMap<(ExtentId, BatchPosition), BTreeSet<ConnectionId>>,
     revoked_connections: Vec<ConnectionId>,
+    content_jobs: BTreeSet<JobId>,
+    content_stripes: BTreeSet<Hash>,
 }
 
 impl StallMonitor {
@@ -61,6 +65,26 @@ impl StallMonitor {
                     }
                 }
             }
+            // So is placing the content of a bulk write, for the device that waits for it (rule A1).
+            Event::Message {
+                message:
+                    DeviceMessage::Fenced {
+                        body: DeviceBody::Holder(HolderResponse::Stored { id, is_stored: true, .. }),
+                        ..
+                    },
+                ..
+            } if self.content_stripes.contains(&id.stripe) => {
+                let waiting = self
+                    .offers
+                    .iter_mut()
+                    .filter(|((connection, _), _)| self.large_writes.iter().any(|(other, _)| other == connection));
+                waiting.for_each(|(_, (_, time))| *time = now);
+            }
+            Event::Archive(ArchiveEvent::Finished { job, result: Ok(WorkOutput::Built { ref stripes, .. }) })
+                if self.content_jobs.remove(&job) =>
+            {
+                self.content_stripes.extend(stripes.iter().map(|stripe| stripe.hash));
+            }
             Event::BatchDurable(hash) if self.chunk_batches.values().any(|other| *other == hash) => {
                 self.offers.values_mut().for_each(|(_, time)| *time = now)
             }
@@ -75,6 +99,9 @@ impl StallMonitor {
     }
 
     pub fn observe_effect(&mut self, effect: &Effect) {
+        if let Effect::Archive(ArchiveEffect::Run { job, work: Work::BuildContent { .. }, .. }) = effect {
+            self.content_jobs.insert(*job);
+        }
         if let Effect::Send {
             connection,
             message: ServerMessage::Fenced { body: ServerBody::Client(ClientReply::Revoked), .. },

@@ -5,13 +5,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use pallas_codec::entry::{LogEntry, Operation, RecordKey, WriteId};
+use pallas_codec::entry::{LogEntry, Operation, Outcome, RecordKey, WriteId};
 use pallas_codec::hash::Hash;
 use pallas_wire::attachment::{ATTACHMENT_CHUNK_BYTES, Attachment, get_progress_id, is_progress_key};
 use pallas_wire::collection::{ATTACHMENT_COLLECTION, CHUNK_COLLECTION};
 use pallas_wire::ids::BranchId;
+use pallas_wire::register::RegisterValue;
 use pallas_wire::stripe::Stripe;
 
+use super::History;
 use crate::environment::{Environment, Situation};
 use crate::violation::Check;
 
@@ -91,7 +93,9 @@ impl UploadMonitor {
             !is_cancelled,
             format_args!("the cancelled upload {upload_id} is published"),
         );
-        let Some(start) = earlier.iter().rposition(|other| Some(other.write_id) == *placeholder) else { return };
+        // Damage to the author's store may have taken the placeholder, which its app is told (rule W3).
+        let is_placeholder = |other: &LogEntry| Some(other.write_id) == *placeholder && other.outcome != Outcome::Lost;
+        let Some(start) = earlier.iter().rposition(is_placeholder) else { return };
         let is_overriding = earlier[start + 1..].iter().any(|other| {
             other.key.id == entry.key.id && other.write_id != entry.write_id && other.outcome.is_effective()
         });
@@ -112,5 +116,14 @@ impl UploadMonitor {
             };
             log.iter().any(|entry| Some(entry.write_id) == upload.placeholder) && !log.iter().any(is_end)
         })
+    }
+}
+
+impl History {
+    /// Iterates over the stripes that the saved writes name which `value` has not sealed.
+    pub fn iter_unsealed_content(&self, value: &RegisterValue) -> impl Iterator<Item = &Stripe> {
+        let branch = value.version().epoch.branch();
+        let unsealed = self.get_entries(branch).iter().skip(value.archive.sealed.write.0 as usize);
+        unsealed.filter_map(move |entry| self.uploads.named_stripes.get(&(branch, entry.write_id))).map(Arc::as_ref)
     }
 }

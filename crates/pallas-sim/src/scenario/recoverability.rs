@@ -34,7 +34,7 @@ impl<'a> Recoverability<'a> {
                 has_voter_quorum(&value.membership, is_present)
                     && value.extents.iter().all(|extent| self.monitor.tail.can_recover(extent, is_present))
                     && self.can_restore_archive(value, devices)
-                    && self.can_restore_content(value, devices)
+                    && self.can_decode_stripes(self.history.iter_unsealed_content(value), devices)
             })
     }
 
@@ -54,9 +54,13 @@ impl<'a> Recoverability<'a> {
         let is_present = |member: &Member| devices.iter().any(|&index| self.devices[index].member == *member);
         let mut write_ids = self.history.list_writes(value.version().epoch.branch(), value.archive.sealed.write);
         write_ids.truncate(if self.can_restore_archive(value, devices) { usize::MAX } else { 0 });
-        write_ids.extend(
-            value.extents.iter().flat_map(|extent| self.monitor.tail.list_decodable_writes(extent, is_present)),
-        );
+        let has_content = |&write_id: &WriteId| {
+            let stripe = self.history.uploads.named_stripes.get(&(value.version().epoch.branch(), write_id));
+            self.can_decode_stripes(stripe.into_iter().map(|stripe| &**stripe), devices)
+        };
+        let unsealed =
+            value.extents.iter().flat_map(|extent| self.monitor.tail.list_decodable_writes(extent, is_present));
+        write_ids.extend(unsealed.filter(has_content));
         // A batch that was never saved may have been cut.
         write_ids.retain(|&write_id| self.history.is_logged(value.version().epoch.branch(), write_id));
         write_ids
@@ -69,14 +73,6 @@ impl<'a> Recoverability<'a> {
 
     fn can_restore_archive(&self, value: &RegisterValue, devices: &[usize]) -> bool {
         self.can_decode_stripes(self.monitor.archive.iter_required_stripes(value), devices)
-    }
-
-    /// Returns whether `devices` have the content of the saved writes that `value` has not sealed (rule A3).
-    fn can_restore_content(&self, value: &RegisterValue, devices: &[usize]) -> bool {
-        let branch = value.version().epoch.branch();
-        let unsealed = self.history.get_entries(branch).iter().skip(value.archive.sealed.write.0 as usize);
-        let stripes = unsealed.filter_map(|entry| self.history.uploads.named_stripes.get(&(branch, entry.write_id)));
-        self.can_decode_stripes(stripes.map(|stripe| &**stripe), devices)
     }
 
     /// A server talks to either one of two clones, so a fragment counts only if both have it.

@@ -102,7 +102,7 @@ impl Scenario<'_> {
     fn has_space(&self, node: &DeviceNode, shortage: Shortage, unsealed_bytes: u64) -> bool {
         let value = self.world.monitor.register.get_committed_value().expect("a server is serving");
         let usage = node.storage.get_usage();
-        let garbage_bytes = self.world.monitor.archive.sum_garbage_bytes(value, node.as_holder());
+        let garbage_bytes = self.world.monitor.archive.sum_garbage_bytes(&self.world.history, value, node.as_holder());
         let usage = SpaceUsage { free_bytes: usage.free_bytes + garbage_bytes, ..usage };
         let settings = &self.world.environment.settings;
         // A small attachment counts as a record (rule B3).

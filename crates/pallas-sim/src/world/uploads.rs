@@ -1,6 +1,6 @@
 //! Attachments that the apps upload, replace, cancel and delete.
 
-use pallas_codec::entry::{LogEntry, Operation};
+use pallas_codec::entry::Operation;
 use pallas_device_core::storage::{Storage, StorageError};
 use pallas_device_core::{ClientError, Device, UploadPart, UploadStep, WriteFilter};
 use pallas_server_core::{Effect, StoreEffect};
@@ -190,11 +190,8 @@ impl World {
                 connection,
             } => {
                 let Some(value) = self.monitor.register.get_branch_value(epoch.branch()) else { return };
-                let unsealed = self.history.get_entries(epoch.branch()).get(value.archive.sealed.write.0 as usize..);
                 let holder = self.devices[self.network.get_device_index(*connection)].get_holder_id();
-                let find_stripe =
-                    |entry: &LogEntry| self.history.uploads.named_stripes.get(&(epoch.branch(), entry.write_id));
-                let deleted = unsealed.unwrap_or_default().iter().filter_map(find_stripe).find(|stripe| {
+                let deleted = self.history.iter_unsealed_content(value).find(|stripe| {
                     let mut locations = stripe.locations.iter().filter(|location| location.holder == holder);
                     locations.any(|location| ids.contains(&stripe.get_fragment_id(location.index)))
                 });
