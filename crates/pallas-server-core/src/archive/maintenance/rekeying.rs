@@ -9,6 +9,7 @@ use pallas_codec::entry::WritePosition;
 use pallas_codec::hash::Hash;
 use pallas_codec::keyring::KeyId;
 use pallas_wire::ids::{BatchPosition, LogPoint};
+use pallas_wire::quorum::FAULT_BOUND;
 use pallas_wire::simulation::RareState;
 use pallas_wire::time::Instant;
 use rustc_hash::FxHashSet;
@@ -219,11 +220,20 @@ impl Rekeyer {
         let (balances, space_use) = (context.compute_balances(manifest), SpaceUse::Bulk);
         // The other half is left to the writes.
         let max_bytes = (balances.compute_max_bytes(space_use) / 2).min(context.config.max_rekey_step_bytes);
+        // Waiting gives a full device no space, so the step then takes any k that the others can hold.
+        let writable_count = balances.count_writable_devices(space_use);
+        let online_count = context.presence.count_eligible_devices();
+        let lacks_only_space = 4 * online_count >= 3 * planner.device_count() && writable_count > 2 * FAULT_BOUND;
+        let fallback_data_count = lacks_only_space.then_some(1);
         let plan_step = |segment: &Segment| {
             let is_busy = manifest.staged_segments.iter().any(|staged| staged.contains(segment))
                 || excluded_positions.range(segment.positions.clone()).next().is_some();
             let step = self.select_stripes(manifest, segment, max_bytes, &is_local).filter(|_| !is_busy)?;
-            Some((step, choose_result_data_count(manifest, &planner, &balances, std::slice::from_ref(segment))?))
+            Some((
+                step,
+                choose_result_data_count(manifest, &planner, &balances, std::slice::from_ref(segment))
+                    .or(fallback_data_count)?,
+            ))
         };
         if let Some((step, min_data_count)) = manifest.segments.iter().find_map(plan_step) {
             RareState::SegmentReencrypted.record();
