@@ -55,7 +55,7 @@ impl Workspace {
         match work {
             Work::ListStripes => WorkOutput::Listed(Default::default()),
             Work::VerifyStripe(hash) => WorkOutput::Verified(hash),
-            Work::InstallSegments(_) | Work::SetOutlineWriting(_) => WorkOutput::Done,
+            Work::InstallSegments(_) | Work::SetBlockFormat(_) => WorkOutput::Done,
             Work::RetainStripes(hashes) => {
                 self.stripe_sizes.retain(|hash, _| hashes.contains(hash));
                 self.payloads.retain(|hash, _| hashes.contains(hash));

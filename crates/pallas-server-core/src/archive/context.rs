@@ -16,7 +16,7 @@ use rand_chacha::ChaCha8Rng;
 
 use super::config::ArchiveConfig;
 use super::confirmation::Confirmations;
-use super::effect::{AdminError, AdminReply, ArchiveEffect, JobId, RequestId, Work, Workspace};
+use super::effect::{AdminError, AdminReply, ArchiveEffect, BlockFormat, JobId, RequestId, Work, Workspace};
 use super::manifest::Manifest;
 use super::pull::StripeFetcher;
 use super::quarantine::Quarantine;
@@ -43,7 +43,7 @@ pub(super) struct SharedState {
     pub tail: UnsealedTail,
     pub fetcher: StripeFetcher,
     /// What the record store has last been told, or `None` if that has failed.
-    pub writes_outlines: Option<bool>,
+    pub block_format: Option<BlockFormat>,
     /// Set if no restore of this epoch may leave a block on the devices.
     pub full_copy_requirement: Option<FullCopyReason>,
     /// Until then the link is left to the outboxes.
@@ -115,7 +115,7 @@ impl SharedState {
             last_error: None,
             tail: UnsealedTail::default(),
             fetcher: StripeFetcher::default(),
-            writes_outlines: Some(false),
+            block_format: Some(BlockFormat::default()),
             full_copy_requirement: None,
             drained_at: Instant::default(),
             early_seal_time: Instant::default(),

@@ -125,6 +125,15 @@ impl Reencryption {
     }
 }
 
+/// The parts of format level 5 that new blocks use.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct BlockFormat {
+    /// Whether the blocks of large segments get outlines.
+    pub writes_outlines: bool,
+    /// Whether the small chunks of attachments move from a block into packs.
+    pub packs_chunks: bool,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Work {
     /// Gives [`WorkOutput::Listed`].
@@ -150,8 +159,8 @@ pub enum Work {
     },
     /// Decodes sections and stores them durably. Gives [`WorkOutput::Filtered`]: the stripes of those that are not authentic.
     StoreRanges(Vec<CodedRange>),
-    /// Sets whether the blocks of large segments get outlines from now on.
-    SetOutlineWriting(bool),
+    /// Applies to the blocks that are built from now on.
+    SetBlockFormat(BlockFormat),
     /// Only checks the hash of a local stripe. Gives [`WorkOutput::Verified`].
     VerifyStripe(Hash),
     /// Makes these segments, oldest first, the sealed history of the record store.

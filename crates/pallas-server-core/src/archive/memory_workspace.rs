@@ -17,7 +17,7 @@ use pallas_wire::stripe::{FragmentId, StripeContent, verify_stripe};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::effect::{LocalInventory, Reencryption, SegmentListing, StripeRange, WorkError, WorkOutput};
+use super::effect::{BlockFormat, LocalInventory, Reencryption, SegmentListing, StripeRange, WorkError, WorkOutput};
 use super::memory_outlines::{RemoteBlocks, decrypt_outline, encrypt_outlined_block};
 use super::worker::{WorkResult, WorkspaceIo};
 use crate::erasure::{ErasedValues, ErasureSurvey, survey_erasures};
@@ -193,8 +193,8 @@ impl<Entry: MemoryEntry> WorkspaceIo for MemoryWorkspace<Entry> {
         Ok(ranges.into_iter().map(|(range, _)| range.hash).collect())
     }
 
-    fn set_outline_writing(&mut self, writes_outlines: bool) {
-        self.writes_outlines = writes_outlines;
+    fn set_block_format(&mut self, format: BlockFormat) {
+        self.writes_outlines = format.writes_outlines;
     }
 
     fn allow_pending_attachments(&mut self) {

@@ -14,7 +14,7 @@ use pallas_wire::stripe::{FragmentId, Stripe, StripeContent, verify_stripe};
 
 use super::coding::{StripeCoder, decrypt_metadata, encrypt_metadata};
 use super::effect::{
-    CodedRange, LocalInventory, Reencryption, SegmentListing, StripeRange, Work, WorkError, WorkOutput,
+    BlockFormat, CodedRange, LocalInventory, Reencryption, SegmentListing, StripeRange, Work, WorkError, WorkOutput,
 };
 use super::manifest::HolderDigests;
 use crate::erasure::{ErasedValues, ErasureSurvey};
@@ -43,7 +43,7 @@ pub trait WorkspaceIo {
     fn ingest_outline(&mut self, content: StripeContent, prefix: &[u8]) -> bool;
     /// Returns the stripes of those of `ranges` that are not authentic.
     fn store_ranges(&mut self, ranges: Vec<(StripeRange, Bytes)>) -> WorkResult<Vec<Hash>>;
-    fn set_outline_writing(&mut self, writes_outlines: bool);
+    fn set_block_format(&mut self, format: BlockFormat);
     /// See [`Work::InstallPartialSegments`].
     fn allow_pending_attachments(&mut self);
     fn install_segments(&mut self, listings: &[SegmentListing]) -> WorkResult<()>;
@@ -96,8 +96,8 @@ pub fn run_work(io: &mut impl WorkspaceIo, keyring: &Keyring, work: Work) -> Wor
         Work::StoreRanges(ranges) => {
             io.store_ranges(ranges.into_iter().map(decode_coded_range).collect()).map(WorkOutput::Filtered)
         }
-        Work::SetOutlineWriting(writes_outlines) => {
-            io.set_outline_writing(writes_outlines);
+        Work::SetBlockFormat(format) => {
+            io.set_block_format(format);
             Ok(WorkOutput::Done)
         }
         Work::VerifyStripe(hash) => read_verified_stripe(io, hash).map(|_| WorkOutput::Verified(hash)),

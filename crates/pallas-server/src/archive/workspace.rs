@@ -9,7 +9,9 @@ use pallas_codec::entry::WritePosition;
 use pallas_codec::hash::Hash;
 use pallas_codec::keyring::KeyId;
 use pallas_server_core::archive::worker::{WorkResult, WorkspaceIo};
-use pallas_server_core::archive::{LocalInventory, Reencryption, SegmentListing, StripeRange, WorkError, WorkOutput};
+use pallas_server_core::archive::{
+    BlockFormat, LocalInventory, Reencryption, SegmentListing, StripeRange, WorkError, WorkOutput,
+};
 use pallas_server_core::erasure::{ErasedValues, ErasureSurvey};
 use pallas_server_core::salvage::QueryFailure;
 use pallas_wire::content::ContentChunk;
@@ -117,8 +119,9 @@ impl WorkspaceIo for DiskWorkspace {
         Ok(Vec::from_iter(self.store.store_ranges(ranges)?))
     }
 
-    fn set_outline_writing(&mut self, writes_outlines: bool) {
-        self.store.set_outline_writing(writes_outlines);
+    fn set_block_format(&mut self, format: BlockFormat) {
+        self.store.set_outline_writing(format.writes_outlines);
+        self.store.set_chunk_packing(format.packs_chunks);
     }
 
     fn allow_pending_attachments(&mut self) {

@@ -1,6 +1,7 @@
 //! Stripes of content: chunks of attachments that are placed before their writes are logged, alone or in a pack.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
+use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use itertools::Itertools;
@@ -8,8 +9,11 @@ use pallas_codec::block::MAX_BLOCK_RAW_SIZE;
 use pallas_codec::compression::{compress, decompress};
 use pallas_codec::entry::{LogEntry, WritePosition};
 use pallas_codec::hash::Hash;
-use pallas_wire::content::ContentChunk;
+use pallas_wire::attachment::ATTACHMENT_CHUNK_BYTES;
+use pallas_wire::collection::CHUNK_COLLECTION;
+use pallas_wire::content::{ContentChunk, MIN_UNPACKED_CHUNK_BYTES};
 use pallas_wire::stripe::StripeContent;
+use pallas_wire::write::MAX_SMALL_ATTACHMENT_BYTES;
 
 use super::RecordStore;
 use super::builder::SegmentBuilder;
@@ -29,6 +33,11 @@ impl RecordStore {
     /// Returns the stripe with `chunks`, and its hash. `salt` gives equal chunks different stripes.
     pub fn encode_content(&self, salt: [u8; 16], chunks: Vec<ContentChunk>) -> Result<(Hash, Bytes)> {
         encode_content(&self.shared.files, salt, chunks)
+    }
+
+    /// Sets whether new blocks leave their small chunks to packs, which need format level 5.
+    pub fn set_chunk_packing(&self, packs_chunks: bool) {
+        self.shared.files.packs_chunks.store(packs_chunks, Ordering::Relaxed);
     }
 
     /// Undoes [`Self::encode_content`].
@@ -90,6 +99,30 @@ fn create_values(files: &FileSet, stripe: StripeContent, entries: &[&LogEntry]) 
     Ok(entries.iter().map(create_value).collect())
 }
 
+/// An import or an earlier format level has such chunks without a stripe. In a block, a rebuild could not defer them.
+fn is_small_chunk(entry: &LogEntry) -> bool {
+    entry.key.collection == CHUNK_COLLECTION
+        && (MAX_SMALL_ATTACHMENT_BYTES + 1..MIN_UNPACKED_CHUNK_BYTES).contains(&entry.value.len())
+}
+
+/// Divides `entries`, which are sorted by key, into packs of about the size of a full chunk, without an id twice in one.
+fn group_chunks<'a>(entries: &[&'a LogEntry]) -> Vec<Vec<&'a LogEntry>> {
+    let (mut packs, mut byte_count) = (Vec::<Vec<&LogEntry>>::new(), 0);
+    for &entry in entries {
+        match packs.last_mut() {
+            Some(pack) if byte_count < ATTACHMENT_CHUNK_BYTES && pack[pack.len() - 1].key != entry.key => {
+                pack.push(entry)
+            }
+            _ => {
+                packs.push(vec![entry]);
+                byte_count = 0;
+            }
+        }
+        byte_count += entry.value.len();
+    }
+    packs
+}
+
 /// Returns the hashes of the stripes that more than one of `values` name.
 pub(super) fn list_packs<'a>(values: impl Iterator<Item = &'a ExternalValue>) -> HashSet<Hash> {
     values.map(|value| value.reference.stripe_hash).duplicates().collect()
@@ -113,7 +146,8 @@ impl SegmentBuilder<'_> {
         Ok(values)
     }
 
-    /// Moves those of `entries` to new packs whose old ones are outdated, or are unsealed and not among `placed`.
+    /// Moves those of `entries` to new packs whose old ones are outdated, or are unsealed and not among `placed`, and
+    /// the small chunks that have no stripe.
     pub fn repack_values(
         &self,
         entries: &[LogEntry],
@@ -121,6 +155,7 @@ impl SegmentBuilder<'_> {
         sink: StripeSink<'_>,
     ) -> Result<HashMap<WritePosition, ExternalValue>> {
         let (mut packs, mut values) = (BTreeMap::<Hash, Vec<LogEntry>>::new(), HashMap::new());
+        let mut unpacked = Vec::new();
         for entry in entries.iter().filter(|entry| !placed.contains_key(&entry.position)) {
             if let Some(old) = self.find_missing_value(entry)
                 && self.outdated_packs.contains(&old.reference.stripe_hash)
@@ -131,10 +166,12 @@ impl SegmentBuilder<'_> {
                 self.view.tail.placed_content.get(&entry.position).filter(|_| !entry.value.is_empty())
             {
                 packs.entry(old.stripe.hash).or_default().push(entry.clone());
+            } else if self.files.packs_chunks.load(Ordering::Relaxed) && is_small_chunk(entry) {
+                unpacked.push(entry);
             }
         }
-        for members in packs.values() {
-            let created = self.create_pack(&members.iter().collect_vec(), sink)?;
+        for members in packs.values().map(|members| members.iter().collect_vec()).chain(group_chunks(&unpacked)) {
+            let created = self.create_pack(&members, sink)?;
             values.extend(created.into_iter().map(|value| (value.reference.position, value)));
         }
         Ok(values)

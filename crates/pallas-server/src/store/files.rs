@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Weak};
 
 use itertools::Itertools;
@@ -23,6 +24,8 @@ pub(super) struct FileSet {
     pub caches: Arc<PageCaches>,
     /// The blocks that have no file yet.
     pub remote: Arc<RemoteBlocks>,
+    /// See [`super::RecordStore::set_chunk_packing`].
+    pub packs_chunks: AtomicBool,
     /// The files that a view or a build still refers to.
     handles: Mutex<HashMap<PathBuf, Weak<PageFile>>>,
 }
@@ -35,7 +38,8 @@ impl FileSet {
         }
         let (directory, keyring) = (directory.to_owned(), keyring.clone());
         let remote = RemoteBlocks::open(&directory)?.into();
-        let files = Self { directory, keyring, remote, caches: Arc::default(), handles: Mutex::default() };
+        let (caches, packs_chunks, handles) = Default::default();
+        let files = Self { directory, keyring, remote, caches, packs_chunks, handles };
         files.remove_unused_files(FileKind::Staged)?;
         Ok(files)
     }

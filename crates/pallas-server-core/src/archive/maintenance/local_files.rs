@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use pallas_codec::hash::Hash;
+use pallas_wire::compatibility::FormatLevel;
 use pallas_wire::time::Instant;
 
 use super::audit::get_verification_spacing;
 use super::jobs::Jobs;
 use crate::archive::context::Context;
-use crate::archive::effect::{JobId, Work, WorkError, WorkOutput, Workspace};
+use crate::archive::effect::{BlockFormat, JobId, Work, WorkError, WorkOutput, Workspace};
 use crate::archive::manifest::Manifest;
 use crate::archive::status::RestorePolicy;
 
@@ -22,7 +23,7 @@ pub(super) struct LocalFiles {
     pub update_job: JobId,
     is_updating: bool,
     /// Whether the last update was a [`Work::SetOutlineWriting`].
-    is_setting_outlines: bool,
+    is_setting_format: bool,
     needs_install: bool,
     needs_cleanup: bool,
     next_cleanup_at: Instant,
@@ -42,7 +43,7 @@ impl LocalFiles {
         Self {
             update_job: context.allocate_job(),
             is_updating: false,
-            is_setting_outlines: false,
+            is_setting_format: false,
             needs_install: false,
             needs_cleanup: true,
             next_cleanup_at: context.now,
@@ -90,7 +91,7 @@ impl LocalFiles {
             Err(error) if job == self.update_job => {
                 context.record_error("updating the local files", error);
                 (self.needs_install, self.needs_cleanup) = (true, true);
-                context.state.writes_outlines.take_if(|_| self.is_setting_outlines);
+                context.state.block_format.take_if(|_| self.is_setting_format);
                 self.retry_at = context.now + context.config.retry_delay;
             }
             Err(WorkError::Damaged(_)) => {}
@@ -100,10 +101,13 @@ impl LocalFiles {
 
     /// Files are deleted only while those of the unfinished `jobs` are known, because the manifest does not list them yet.
     pub fn reconcile_files(&mut self, context: &mut Context, manifest: &Manifest, jobs: &Jobs) {
-        let writes_outlines = manifest.restore_policy == RestorePolicy::OnDemand;
-        if !self.is_updating && context.state.writes_outlines.replace(writes_outlines) != Some(writes_outlines) {
-            context.start_work(self.update_job, Workspace::Live, Work::SetOutlineWriting(writes_outlines));
-            (self.is_updating, self.is_setting_outlines) = (true, true);
+        let format = BlockFormat {
+            writes_outlines: manifest.restore_policy == RestorePolicy::OnDemand,
+            packs_chunks: context.state.format_level >= FormatLevel::V0_5,
+        };
+        if !self.is_updating && context.state.block_format.replace(format) != Some(format) {
+            context.start_work(self.update_job, Workspace::Live, Work::SetBlockFormat(format));
+            (self.is_updating, self.is_setting_format) = (true, true);
         }
         let is_cleanup_due = self.needs_cleanup && context.is_due(self.next_cleanup_at);
         let unlisted = is_cleanup_due.then(|| jobs.list_unlisted_files()).flatten();
@@ -120,7 +124,7 @@ impl LocalFiles {
                 Work::RetainStripes(listed.chain(unlisted.into_iter().flatten()).collect())
             };
             context.start_work(self.update_job, Workspace::Live, work);
-            (self.is_updating, self.is_setting_outlines) = (true, false);
+            (self.is_updating, self.is_setting_format) = (true, false);
         }
     }
 

@@ -81,6 +81,26 @@ fn seals_and_merges_take_over_placed_stripes() {
 }
 
 #[test]
+fn small_chunks_without_a_stripe_move_to_packs_from_level_5() {
+    let (mut fixture, uploads) = (Fixture::new(0), Vec::from_iter((0..30).map(|index| format!("{index:02}"))));
+    let seal_chunks = |fixture: &mut Fixture, uploads: &[String]| {
+        for upload in uploads {
+            let value = Vec::from_iter((0..CHUNK_BYTES).map(|_| fixture.rng.random::<u8>()));
+            fixture.apply_write([create_change(CHUNK_COLLECTION, &format_chunk_id(upload), Operation::Put, value)]);
+        }
+        list_attachments(&fixture.seal_tail()).len()
+    };
+    fixture.max_block_bytes = u64::MAX;
+    assert_eq!(seal_chunks(&mut fixture, &uploads), 0);
+    fixture.store.set_chunk_packing(true);
+    assert_eq!(seal_chunks(&mut fixture, &["repeated", "repeated"].map(String::from)), 2);
+
+    assert_eq!(list_attachments(&fixture.merge_segments(0..2)).len(), 4);
+
+    assert_stored_uploads(&mut fixture, &Vec::from_iter(uploads.iter().map(String::as_str).chain(["repeated"])));
+}
+
+#[test]
 fn a_seal_packs_again_what_it_has_only_a_part_of() {
     let mut fixture = Fixture::new(0);
     let (chunks, reference) = place_chunks(&mut fixture, &["a", "erased", "b", "next", "cancelled"]);
