@@ -486,10 +486,13 @@ impl Endpoint {
     }
 
     pub fn take_link_load(&self) -> LinkLoad {
-        let (table, mut link_state) = (&self.0.table, self.0.table.socket.link_state.lock());
+        let table = &self.0.table;
+        // The admission locks `link_state` while it holds its queue, so the opposite order would deadlock.
+        let waiting_handshake_count = table.admission.count_waiting_devices();
+        let mut link_state = table.socket.link_state.lock();
         LinkLoad {
             queue_delay: table.queue_monitor.get_delay(Instant::now()),
-            waiting_handshake_count: table.admission.count_waiting_devices(),
+            waiting_handshake_count,
             packet_counts: link_state.take_packet_counts(),
             hidden_hint_count: link_state.hidden_hint_count,
             burst_loss: link_state.burst_loss,
