@@ -22,6 +22,7 @@ paths:
         - $ref: "#/components/parameters/subscription"
         - $ref: "#/components/parameters/order"
         - $ref: "#/components/parameters/partial"
+        - $ref: "#/components/parameters/include"
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/RecordPage"}}}}
         default: {$ref: "#/components/responses/Error"}
@@ -33,6 +34,7 @@ paths:
       operationId: getRecord
       summary: Read a record
       parameters:
+        - $ref: "#/components/parameters/include"
         - $ref: "#/components/parameters/consistency"
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/SourcedRecord"}}}}
@@ -374,6 +376,7 @@ paths:
         - $ref: "#/components/parameters/subscription"
         - $ref: "#/components/parameters/order"
         - $ref: "#/components/parameters/partial"
+        - $ref: "#/components/parameters/include"
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/RecordPage"}}}}
         default: {$ref: "#/components/responses/Error"}
@@ -559,6 +562,11 @@ components:
       in: query
       description: The direction of the list. Every page of one list needs the same.
       schema: {type: string, enum: [ascending, descending]}
+    include:
+      name: include
+      in: query
+      description: Add the pending writes that the device has from its peers. Not with `consistency=confirmed`.
+      schema: {type: string, enum: [peers]}
     partial:
       name: partial
       in: query
@@ -680,6 +688,8 @@ components:
         version: {type: [integer, "null"], format: int64}
         edit_position: {type: integer, format: int64, description: "The newest saved edit of this device that `value` includes beyond `version`"}
         pending: {type: boolean}
+        peer_changes: {type: array, items: {$ref: "#/components/schemas/PeerChange"}}
+        concurrent_edits: {type: array, items: {$ref: "#/components/schemas/ConcurrentEdit"}}
     SourcedRecord:
       type: object
       required: [id, value, version, pending, source, position]
@@ -689,8 +699,33 @@ components:
         version: {type: [integer, "null"], format: int64}
         edit_position: {type: integer, format: int64, description: "The newest saved edit of this device that `value` includes beyond `version`"}
         pending: {type: boolean}
+        peer_changes: {type: array, items: {$ref: "#/components/schemas/PeerChange"}}
+        concurrent_edits: {type: array, items: {$ref: "#/components/schemas/ConcurrentEdit"}}
         source: {$ref: "#/components/schemas/Source"}
         position: {type: integer, format: int64}
+    PeerChange:
+      type: object
+      description: The pending writes of one peer to a record.
+      required: [device, time_ms, write_count, members, uncertain_count]
+      properties:
+        device: {type: string}
+        time_ms: {type: integer, format: int64, description: "The time of its newest write, by its own clock"}
+        write_count: {type: integer, format: int64}
+        members: {type: array, items: {type: string}, description: JSON pointers to the members that those writes change}
+        uncertain_count: {type: integer, format: int64, description: "Further writes that are not added, because the saved state may include them"}
+    ConcurrentEdit:
+      type: object
+      description: A member to which the pending writes of several devices give different values.
+      required: [member, values]
+      properties:
+        member: {type: string, description: A JSON pointer}
+        values: {type: array, items: {$ref: "#/components/schemas/DeviceValue"}}
+    DeviceValue:
+      type: object
+      required: [device, value]
+      properties:
+        device: {type: string}
+        value: {description: Null if the device has removed the member}
     Cursor:
       type: string
       description: Where the changes after a page or an event start. It names a position and its branch, and is refused after a forced recovery.

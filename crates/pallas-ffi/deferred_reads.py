@@ -18,7 +18,8 @@ def _defer_reads(method: typing.Any) -> typing.Any:
 
 
 def _wrap_read_methods(device_class: type) -> None:
-    for name in ("get", "list_records", "query_index", "list_indexes", "get_attachment", "list_attachments"):
+    record_reads = ("get", "get_with_peers", "list_records", "query_index", "list_indexes")
+    for name in (*record_reads, "get_attachment", "list_attachments"):
         setattr(device_class, name, _defer_reads(getattr(device_class, name)))
 
 

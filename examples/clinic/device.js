@@ -12,7 +12,13 @@
 
 /**
  * @template Value
- * @typedef {{id: string, value: Value, version: number | null, pending: boolean}} StoredRecord
+ * @typedef {object} StoredRecord
+ * @property {string} id
+ * @property {Value} value
+ * @property {number | null} version
+ * @property {boolean} pending
+ * @property {{device: string, write_count: number, uncertain_count: number}[]} [peer_changes]
+ * @property {{member: string, values: {device: string, value: unknown}[]}[]} [concurrent_edits]
  */
 
 export const COLLECTIONS = ["patients", "stock"];
@@ -129,7 +135,8 @@ function describeAge(ageMs) {
 }
 
 /**
- * Lists records from `subscription`. Until that is complete, it asks the server, or takes what the device has.
+ * Lists records from `subscription`, with the unsaved work of nearby devices.
+ * Until that is complete, it asks the server, or takes what the device has.
  * `warning` reports a subscription that is old, or that keeps its records at an older position after a `failure`.
  * @template Item
  * @param {string} subscription
@@ -141,7 +148,7 @@ function describeAge(ageMs) {
 export async function listRecords(subscription, path, parameters, limit) {
   /** @type {{complete: boolean, age_ms: number | null, failure: {message: string} | null}} */
   const { complete, age_ms: ageMs, failure } = await sendRequest("GET", `/subscriptions/${subscription}`);
-  const query = complete ? { ...parameters, subscription } : { ...parameters, partial: "true" };
+  const query = { ...parameters, include: "peers", ...(complete ? { subscription } : { partial: "true" }) };
   const warning = failure ? `This list may be out of date: ${failure.message}` : describeAge(ageMs);
   return { ...(await listItems(path, query, limit)), warning: complete ? warning : undefined };
 }

@@ -96,9 +96,21 @@ export class ListView {
 }
 
 /**
+ * A `provisional` row has unsaved work of other devices, and a `concurrent` one has several values for a field.
  * @param {import("./device.js").StoredRecord<unknown>} record
  * @param {string} label
+ * @param {(string | undefined)[]} [details]
  */
-export function describeRecord({ id, pending }, label) {
-  return { key: id, label, mark: pending ? "pending" : "saved" };
+export function describeRecord(record, label, details = []) {
+  const { id, pending, peer_changes: peerChanges = [], concurrent_edits: concurrentEdits = [] } = record;
+  const peerNotes = peerChanges.map(({ device, uncertain_count: uncertainCount }) =>
+    uncertainCount > 0 ? `may lack changes of ${device}` : `unsaved changes of ${device}`,
+  );
+  const concurrentNotes = concurrentEdits.map(({ member, values }) => {
+    const texts = values.map(({ device, value }) => `${JSON.stringify(value)} on ${device}`);
+    return `${member.slice(1) || "the entry"} is ${texts.join(", and ")}`;
+  });
+  let mark = pending ? "pending" : "saved";
+  if (peerChanges.length > 0) mark = concurrentEdits.length > 0 ? "concurrent" : "provisional";
+  return { key: id, label, mark, details: [...concurrentNotes, ...peerNotes, ...details].filter(Boolean).join(" · ") };
 }

@@ -54,7 +54,7 @@ function describePatient(patient) {
       .join(", ");
     details.push(`No search finds this card. Import it with the columns ${FIELDS.join(", ")}, in lower case.`);
   }
-  return { ...describeRecord(patient, label), details: details.filter(Boolean).join(" · ") };
+  return describeRecord(patient, label, details);
 }
 
 /**
@@ -98,7 +98,7 @@ function editCard({ id, version, changes, seenTexts }) {
   const path = `/records/patients/${encodeURIComponent(id)}`;
   return navigator.locks.request(path, async () => {
     /** @type {Patient} */
-    const current = await sendRequest("GET", path);
+    const current = await sendRequest("GET", `${path}?include=peers`);
     const unseenFields = Object.keys(changes).filter((field) => !seenTexts[field].includes(getText(current, field)));
     if (unseenFields.length > 0) {
       for (const field of unseenFields) seenTexts[field].push(getText(current, field));

@@ -11,6 +11,7 @@ use pallas_wire::write::{Change, Receipt, Write};
 use serde::{Deserialize, Serialize};
 
 use crate::cache::ShownVersion;
+use crate::{ConcurrentEdit, PeerChange};
 
 #[derive(Clone, Debug, Default)]
 pub struct WriteRequest {
@@ -77,6 +78,8 @@ pub struct Read {
     /// Has a query of changes wait for the server's next frame, or for a saved write after its position. The next such
     /// read should start where its answer ends.
     pub is_stream: bool,
+    /// Adds the pending writes of peers to a record or a page of records (rule P7).
+    pub includes_peers: bool,
 }
 
 /// Whether a list that neither a server nor a subscription can answer returns the records that the device has.
@@ -99,6 +102,7 @@ impl Read {
             timeout: Self::DEFAULT_TIMEOUT,
             subscription: None,
             is_stream: false,
+            includes_peers: false,
             partial_pages: PartialPages::default(),
         }
     }
@@ -160,10 +164,14 @@ pub struct RecordView {
     /// Set if `value` also includes saved edits of this device after `version`: the position of the newest.
     pub edit_position: Option<WritePosition>,
     pub has_pending_writes: bool,
+    /// Only in a read that includes peers: those that have pending writes to the record.
+    pub peer_changes: Vec<PeerChange>,
+    pub concurrent_edits: Vec<ConcurrentEdit>,
 }
 
 impl From<Record> for RecordView {
     fn from(Record { id, value, version }: Record) -> Self {
-        Self { id, value, version: Some(version), edit_position: None, has_pending_writes: false }
+        let (edit_position, has_pending_writes, peer_changes, concurrent_edits) = Default::default();
+        Self { id, value, version: Some(version), edit_position, has_pending_writes, peer_changes, concurrent_edits }
     }
 }

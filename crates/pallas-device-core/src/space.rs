@@ -79,6 +79,7 @@ impl SpaceUsage {
             }
             Table::Subscribed => cache_bytes + shared_bytes,
             Table::Cache => cache_bytes,
+            Table::Provisional => shared_bytes,
             Table::Custody => (shared_bytes.saturating_sub(self.custody_bytes) / 2)
                 .min(self.get_share_bytes(MAX_CUSTODY_PERCENT).saturating_sub(self.custody_bytes)),
         }

@@ -42,10 +42,12 @@ pub enum Table {
     Content,
     /// Encrypted copies of the pending writes of other devices.
     Custody,
+    /// The pending writes of peers in readable form, for provisional reads.
+    Provisional,
 }
 
 impl Table {
-    pub const ALL: [Self; 14] = [
+    pub const ALL: [Self; 15] = [
         Self::Register,
         Self::Tail,
         Self::Fragments,
@@ -60,6 +62,7 @@ impl Table {
         Self::LiveRecords,
         Self::Content,
         Self::Custody,
+        Self::Provisional,
     ];
 
     /// Returns whether no other node has this table's data, so that the store keeps two copies of it.
@@ -73,10 +76,10 @@ impl Table {
         matches!(self, Self::TailIndex | Self::Cache | Self::Subscribed | Self::LiveRecords)
     }
 
-    /// Returns whether the server can supply this table's data again. A transaction that changes only such tables
+    /// Returns whether another node can supply this table's data again. A transaction that changes only such tables
     /// needs no fsync, as long as the next fsync covers it.
     pub fn is_recomputable(self) -> bool {
-        matches!(self, Self::Receipts | Self::Cache | Self::Subscribed | Self::LiveRecords)
+        matches!(self, Self::Receipts | Self::Cache | Self::Subscribed | Self::LiveRecords | Self::Provisional)
     }
 }
 

@@ -33,8 +33,8 @@ pub use options::{DEFAULT_STORAGE_CAP_BYTES, DeviceOptions, MIN_STORAGE_CAP_BYTE
 pub use pallas_codec::cipher::DataKey;
 pub use pallas_codec::entry::{LogEntry, Operation, Outcome, RecordKey, WriteId, WritePosition};
 pub use pallas_device_core::{
-    AttachmentStatus, ClientError, Consistency, PendingUpload, RecordView, RelayStatus, Source, SubscriptionStatus,
-    WriteFilter, WriteState, WriteSummary,
+    AttachmentStatus, ClientError, ConcurrentEdit, Consistency, DeviceValue, PeerChange, PendingUpload, RecordView,
+    RelayStatus, Source, SubscriptionStatus, WriteFilter, WriteState, WriteSummary,
 };
 pub use pallas_net::{Credential, DeviceNetworkOptions, PeerOptions};
 pub use pallas_status::finding::{Finding, Level, Message};

@@ -1,8 +1,8 @@
 //! Reads of records, lists and log entries, and the live change feed.
 
 use pallas_device::{
-    Answer, ChangeCursor, ChangeFilter, Conflict, Consistency, Operation, Outcome, RecordKey, RecordView, SortOrder,
-    Source, WriteId, WritePosition,
+    Answer, ChangeCursor, ChangeFilter, ConcurrentEdit, Conflict, Consistency, DeviceValue, Operation, Outcome,
+    PeerChange, RecordKey, RecordView, SortOrder, Source, WriteId, WritePosition,
 };
 
 use crate::device::Device;
@@ -37,6 +37,31 @@ struct RecordView {
     version: Option<WritePosition>,
     edit_position: Option<WritePosition>,
     has_pending_writes: bool,
+    #[uniffi(default = [])]
+    peer_changes: Vec<PeerChange>,
+    #[uniffi(default = [])]
+    concurrent_edits: Vec<ConcurrentEdit>,
+}
+
+#[uniffi::remote(Record)]
+struct PeerChange {
+    device: String,
+    time_ms: i64,
+    write_count: u64,
+    members: Vec<String>,
+    uncertain_count: u64,
+}
+
+#[uniffi::remote(Record)]
+struct ConcurrentEdit {
+    member: String,
+    values: Vec<DeviceValue>,
+}
+
+#[uniffi::remote(Record)]
+struct DeviceValue {
+    device: String,
+    value: Option<JsonText>,
 }
 
 #[uniffi::remote(Record)]
@@ -64,18 +89,24 @@ pub struct ListOptions {
     /// Without a server or a subscription, lists the records that the device has instead of failing.
     #[uniffi(default = false)]
     allow_partial: bool,
+    /// Adds the pending writes that the device has from its peers.
+    #[uniffi(default = false)]
+    include_peers: bool,
 }
 
 pub fn convert_options(options: Option<ListOptions>) -> pallas_device::ListOptions {
     options.map_or_else(
         Default::default,
-        |ListOptions { after, limit, consistency, subscription, order, allow_partial }| pallas_device::ListOptions {
-            after,
-            limit,
-            consistency: consistency.unwrap_or_default(),
-            subscription,
-            order: order.unwrap_or_default(),
-            allow_partial,
+        |ListOptions { after, limit, consistency, subscription, order, allow_partial, include_peers }| {
+            pallas_device::ListOptions {
+                after,
+                limit,
+                consistency: consistency.unwrap_or_default(),
+                subscription,
+                order: order.unwrap_or_default(),
+                allow_partial,
+                include_peers,
+            }
         },
     )
 }
@@ -86,6 +117,12 @@ pub struct RecordAnswer {
     record: Option<RecordView>,
     source: Source,
     position: WritePosition,
+}
+
+impl From<Answer<Option<RecordView>>> for RecordAnswer {
+    fn from(Answer { value, source, position, .. }: Answer<Option<RecordView>>) -> Self {
+        Self { record: value, source, position }
+    }
 }
 
 /// A page may be short or empty and still have a `next`.
@@ -172,9 +209,18 @@ impl Device {
     /// Reads a record. One that is merely not cached while the device is offline is an error.
     #[uniffi::method(default(consistency = None))]
     pub async fn get(&self, collection: String, id: String, consistency: Option<Consistency>) -> Result<RecordAnswer> {
-        let Answer { value, source, position, .. } =
-            self.0.get(&collection, &id, consistency.unwrap_or_default()).await?;
-        Ok(RecordAnswer { record: value, source, position })
+        Ok(self.0.get(&collection, &id, consistency.unwrap_or_default()).await?.into())
+    }
+
+    /// As `get`, with the pending writes that the device has from its peers on top.
+    #[uniffi::method(default(consistency = None))]
+    pub async fn get_with_peers(
+        &self,
+        collection: String,
+        id: String,
+        consistency: Option<Consistency>,
+    ) -> Result<RecordAnswer> {
+        Ok(self.0.get_with_peers(&collection, &id, consistency.unwrap_or_default()).await?.into())
     }
 
     /// Lists the records whose id starts with `prefix`, in the order of their ids.

@@ -74,6 +74,10 @@ async def write_offline(device: pallas.Device) -> str:
     assert await device.wait_saved(write_id, 100) is None
     page = await device.list_records("stock")
     assert (page.source, json.loads(page.items[0].value)) == (Source.LOCAL, {"count": 7})
+    assert (await device.list_records("stock", options=pallas.ListOptions(include_peers=True))).items == page.items
+    record = (await device.get_with_peers("stock", "ors")).record
+    assert record == page.items[0] and (record.peer_changes, record.concurrent_edits) == ([], [])
+    await assert_raises("InvalidRequest", device.get_with_peers("stock", "ors", Consistency.CONFIRMED))
     totals = await device.compute_totals(
         "lots", pallas.IndexCondition.EQUAL("[null, 7]"), pallas.Aggregation(sum_fields=["count"])
     )

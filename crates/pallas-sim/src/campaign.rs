@@ -10,6 +10,7 @@ use rayon::iter::{ParallelBridge, ParallelIterator};
 
 use crate::answers::check_answers;
 use crate::environment::Counter;
+use crate::provisional::check_provisional_reads;
 use crate::scenario::run_scenario;
 use crate::settings::{Bug, Options};
 use crate::violation::{Check, Violation};
@@ -58,13 +59,14 @@ impl Report {
 pub fn run_seed(seed: u64, options: Options) -> Report {
     run_world(seed, options, |world| {
         check_answers(seed, false)?;
+        check_provisional_reads(seed)?;
         run_scenario(world)
     })
 }
 
 /// Runs only the part of `seed` that checks a device's answers against their model.
 pub fn run_answers_seed(seed: u64, options: Options) -> Report {
-    run_world(seed, options, |_| check_answers(seed, options.is_tracing))
+    run_world(seed, options, |_| check_answers(seed, options.is_tracing).and_then(|()| check_provisional_reads(seed)))
 }
 
 /// Runs `scenario` on the world of `seed`. A panic counts as a violation.

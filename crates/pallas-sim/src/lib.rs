@@ -12,6 +12,7 @@ mod fault;
 pub mod fuzzing;
 pub mod model;
 mod phase;
+mod provisional;
 mod scenario;
 mod settings;
 mod storage;

@@ -21,6 +21,7 @@ pub mod ids;
 pub mod index;
 pub mod message;
 pub mod position_set;
+pub mod provisional;
 pub mod push;
 pub mod query;
 pub mod quorum;

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::first_reads::MarkPositions;
 use crate::RecordView;
+use crate::client::PendingEdits;
 
 /// A precondition on a version that has left [`ReadMarks::overlaid_versions`] disregards no saved write.
 const MAX_OVERLAID_VERSIONS: usize = 16;
@@ -135,6 +136,9 @@ pub struct CacheEntry {
     pub is_deleted: bool,
     #[serde(skip)]
     pub overlay: OverlayEffects,
+    /// Set if a provisional read has found writes of peers.
+    #[serde(skip)]
+    pub pending_edits: Option<Box<PendingEdits>>,
 }
 
 /// The part of one outbox entry that changes one record.
@@ -422,8 +426,12 @@ impl CacheEntry {
     pub fn into_view(self) -> Option<RecordView> {
         let version = self.get_shown_version();
         let CachedState::Present { value, .. } = self.state else { return None };
-        let (edit_position, has_pending_writes) = (self.edit_position, self.overlay.has_pending_writes);
-        Some(RecordView { id: self.key.id, value, version, edit_position, has_pending_writes })
+        let (peer_changes, concurrent_edits) =
+            self.pending_edits.map(|edits| edits.describe_edits()).unwrap_or_default();
+        let has_pending_writes =
+            self.overlay.has_pending_writes || peer_changes.iter().any(|change| change.write_count > 0);
+        let (id, edit_position) = (self.key.id, self.edit_position);
+        Some(RecordView { id, value, version, edit_position, has_pending_writes, peer_changes, concurrent_edits })
     }
 }
 

@@ -200,7 +200,7 @@ impl Client {
     ) -> Result<Option<Result<ReadOutput, ClientError>>, StorageError> {
         let is_last_resort = read.partial_pages == PartialPages::LastResort;
         let allows_partial = read.partial_pages == PartialPages::Allowed || (is_last_resort && is_final);
-        let result = ClientError::split_storage_error(self.read_locally(storage, &read.query, allows_partial))?;
+        let result = ClientError::split_storage_error(self.read_locally(storage, read, allows_partial))?;
         let is_uninformed = |output: &ReadOutput| {
             is_last_resort
                 && !output.is_complete

@@ -117,6 +117,7 @@ impl Client {
             positions.extend(marker.key_digests.into_iter().map(|digest| (digest, entry.position)));
             erased_versions.extend(marker.erased_positions);
         }
+        self.provisional.apply_markers(storage, &positions)?;
         // Descriptors go first: one whose chunks are gone would make its attachment look deleted instead of replaced.
         let mut keys = self.find_erased_descriptors(storage, &positions)?;
         if keys.is_empty() {

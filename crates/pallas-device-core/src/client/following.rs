@@ -70,6 +70,11 @@ struct Stream {
 }
 
 impl Following {
+    /// Has the set sent again, and the frames of the current one ignored.
+    pub fn renew_set(&mut self) {
+        self.is_set_outdated |= !self.follows.is_empty();
+    }
+
     fn is_followed(&self, slot: Slot) -> bool {
         self.follows
             .iter()
@@ -126,14 +131,15 @@ impl Client {
         for read_id in std::mem::take(&mut self.following.waiting_reads) {
             self.start_stream_read(now, storage, read_id, can_follow)?;
         }
-        let Self { following, session: Some(session), outbox, .. } = self else { return Ok(()) };
-        if std::mem::take(&mut following.is_set_outdated) {
+        let producers = self.following.is_set_outdated.then(|| self.list_reported_producers());
+        if let (Self { following, session: Some(session), outbox, .. }, Some(producers)) = (self, producers) {
+            following.is_set_outdated = false;
             following.next_frame_id = FrameId { set_number: following.next_frame_id.set_number + 1, index: 0 };
             (following.history, following.released_end_index) = (StreamHistory::default(), outbox.indexes().start);
             session.requests.retain(|request| !matches!(request, ClientRequest::Follow(_)));
             session.requests.push(ClientRequest::Follow(FollowSet {
                 number: following.next_frame_id.set_number,
-                producers: outbox.list_unreleased_producers(),
+                producers,
                 follows: following.follows.iter().map(|(follow, _)| follow.clone()).collect(),
             }));
         }
@@ -264,6 +270,9 @@ impl Client {
             return Ok(());
         };
         self.session.iter_mut().for_each(|session| session.raise_saved_position(position));
+        if !self.following.follows.is_empty() {
+            self.provisional.record_answer(None, position, &included_writes);
+        }
         (self.following.next_frame_id.index, self.following.has_frame_request) = (id.index + 1, false);
         let (mut parts, mut lost_bases) = (BTreeMap::from_iter(parts), Vec::new());
         let create_answer =

@@ -167,7 +167,7 @@ impl Client {
         {
             return Ok(None);
         }
-        let output = self.view_record(storage, key, &FetchedEntries::new(), Source::Local)?;
+        let output = self.view_record(storage, key, &FetchedEntries::new(), Source::Local, false)?;
         Ok(output.filter(|output| matches!(output.value, ReadValue::Record(Some(_)))))
     }
 

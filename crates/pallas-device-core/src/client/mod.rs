@@ -20,6 +20,7 @@ mod page;
 mod position_bounds;
 mod preparation;
 mod progress;
+mod provisional;
 mod read_queue;
 mod reads;
 mod reconciliation;
@@ -60,6 +61,9 @@ pub(crate) use self::observation::Observation;
 use self::overlay::Overlay;
 use self::position_bounds::PositionBounds;
 use self::progress::UploadProgress;
+pub(crate) use self::provisional::PendingEdits;
+use self::provisional::Provisional;
+pub use self::provisional::{ConcurrentEdit, DeviceValue, PeerChange};
 use self::reads::Reads;
 use self::release::WriteRelease;
 use self::schemas::Schemas;
@@ -105,6 +109,7 @@ pub struct Client {
     subscription_reads: Vec<SubscriptionRead>,
     local_totals: VecDeque<LocalTotals>,
     following: Following,
+    provisional: Provisional,
     held_receipts: HeldReceipts,
     pub(crate) ages: SubscriptionAges,
     progress: UploadProgress,
@@ -135,6 +140,7 @@ impl Client {
             server_release: Release::CURRENT,
             legacy_server: None,
             first_reads: FirstReads::load(storage, &mut cache)?,
+            provisional: Provisional::load(storage, &cache, &outbox)?,
             cache,
             position_bounds: PositionBounds::load(storage, outbox.is_new)?,
             idempotency_keys: IdempotencyKeys::load(storage)?,
@@ -173,6 +179,11 @@ impl Client {
         selection: Option<Selection>,
     ) -> Result<(), ClientError> {
         self.subscriptions.set_selection(storage, &mut self.cache, name, selection)
+    }
+
+    /// See [`crate::Device::set_clocks`].
+    pub fn set_clocks(&mut self, now: Instant, time_ms: i64) {
+        (self.ages.now, self.ages.time_ms) = (now, time_ms);
     }
 
     pub fn list_subscriptions(&self) -> Vec<SubscriptionStatus> {
@@ -225,6 +236,7 @@ impl Client {
         if self.outbox.set_generation(storage, epoch)? {
             self.cache.clear_entries(storage)?;
             self.position_bounds.start_generation(storage)?;
+            self.provisional.start_generation(storage, &self.outbox)?;
             self.schemas.start_generation(storage)?;
             hidden_attachments::clear_retained_deletions(storage)?;
             self.missing_writes = MissingWrites::start_generation(storage, &self.outbox)?;
@@ -345,6 +357,7 @@ impl Client {
         storage: &mut dyn Storage,
         revocations: &RevocationList,
     ) -> Result<(), StorageError> {
+        self.remove_revoked_peer_writes(storage, revocations)?;
         if revocations.is_revoked(&self.identity) { self.record_revocation(storage) } else { Ok(()) }
     }
 
@@ -371,6 +384,7 @@ impl Client {
         self.start_due_purge(storage)?;
         let poll_deadline = self.poll_subscriptions(now, storage)?;
         self.update_ages(now, storage)?;
+        self.update_peer_writes(storage)?;
         let inquiry_deadline = self.missing_writes.poll_inquiry(now, storage, &mut self.session)?;
         let is_serving = self.session.as_ref().is_some_and(Session::is_serving);
         let stall_deadline =

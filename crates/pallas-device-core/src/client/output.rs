@@ -21,7 +21,7 @@ impl Client {
     ) -> Result<ReadOutput, StorageError> {
         if read.consistency != Consistency::Confirmed
             && let Query::Get { key } = &read.query
-            && let Some(output) = self.view_record(storage, key, &entries, source)?
+            && let Some(output) = self.view_record(storage, key, &entries, source, read.includes_peers)?
         {
             return Ok(output);
         }
@@ -59,7 +59,8 @@ pub(super) fn create_page_basis<'a>(read: &Read, observation: &'a Observation) -
     let &Observation { snapshot, source, ref entries, ref evidence, .. } = observation;
     let Some(Evidence::Page { range, .. }) = evidence else { return None };
     let limit = PageQuery::from_query(&read.query).filter(|_| read.consistency != Consistency::Confirmed)?.limit;
-    Some(PageBasis { range, limit, scope: None, snapshot: Some(snapshot), fetched: entries, source })
+    let includes_peers = read.includes_peers;
+    Some(PageBasis { range, limit, scope: None, snapshot: Some(snapshot), fetched: entries, source, includes_peers })
 }
 
 /// Returns `result` as the server gave it.

@@ -32,6 +32,7 @@ pub(super) struct PageBasis<'a> {
     pub snapshot: Option<Snapshot>,
     pub fetched: &'a FetchedEntries,
     pub source: Source,
+    pub includes_peers: bool,
 }
 
 impl PageBasis<'_> {
@@ -139,6 +140,9 @@ impl Client {
             self.outbox.index_terms(storage, definition, budget)?;
             keys.extend(self.outbox.keys.list_edited_keys(scope));
         }
+        if basis.includes_peers {
+            keys.extend(self.list_peer_candidates(basis.range, basis.scope));
+        }
         self.cache.sort_by_pack(&mut keys);
         let mut records = OverlaidRecords::new(basis.snapshot.unwrap_or_default().position);
         for key in keys.into_iter().chain(basis.fetched.keys().cloned()) {
@@ -160,10 +164,13 @@ impl Client {
         let mut entry = self.load_newest_entry(storage, &key, basis.fetched)?;
         let has_writes = self.outbox.keys.find_by_key(&key, 0).next().is_some()
             && !(basis.source != Source::Local && Mutation::NoOverlayOnServerPage.is_enabled());
+        let saved = (basis.includes_peers && self.has_peer_writes(&key)).then(|| entry.clone());
         if has_writes {
             self.overlay_record(storage, basis, records, &mut entry)?;
         }
-        if has_writes || basis.fetched.contains_key(&key) {
+        let (position, has_peer_writes) = (basis.snapshot.unwrap_or_default().position, saved.is_some());
+        saved.map(|saved| self.overlay_peer_writes(storage, saved, position, &mut entry)).transpose()?;
+        if has_writes || has_peer_writes || basis.fetched.contains_key(&key) {
             records.entries.insert(key, entry.clone());
         }
         Ok(entry)

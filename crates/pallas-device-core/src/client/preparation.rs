@@ -8,7 +8,7 @@ use super::Client;
 use super::view::PageQuery;
 use crate::storage::{Storage, StorageError};
 use crate::work_budget::WorkBudget;
-use crate::{ClientError, Event, Read, ReadId};
+use crate::{ClientError, Consistency, Event, Read, ReadId};
 
 impl Client {
     pub fn start_read(
@@ -21,6 +21,12 @@ impl Client {
             *limit = self.cache.get_max_page_items().min(*limit);
         }
         let read_id = self.reads.allocate_id();
+        if read.includes_peers && read.consistency == Consistency::Confirmed {
+            let message = "a confirmed read has only saved writes; omit `include=peers` or `consistency=confirmed`";
+            self.events
+                .push_back(Event::ReadFinished { read_id, result: Err(ClientError::InvalidRequest(message.into())) });
+            return Ok(read_id);
+        }
         if let Some(output) = self.find_cached_chunk(storage, &read)? {
             self.events.push_back(Event::ReadFinished { read_id, result: Ok(output) });
             return Ok(read_id);

@@ -112,7 +112,7 @@ impl Client {
             Purpose::Subscription | Purpose::Erasures | Purpose::Schemas | Purpose::Receipts => false,
         };
         if self.session.is_some() {
-            let (query, producers) = (query.clone(), self.outbox.list_unreleased_producers());
+            let (query, producers) = (query.clone(), self.list_reported_producers());
             let request = ReadRequest { read_id: read_id.0, query, producers, allow_stale };
             self.reads.queue.push_request(request, matches!(purpose, Purpose::App(_)));
         }
@@ -136,6 +136,9 @@ impl Client {
     ) -> Result<(), StorageError> {
         self.reads.queue.record_reply(now, sent_id, || measure_client_bytes(&reply));
         let Some(sent) = self.reads.sent.remove(&sent_id) else { return Ok(()) };
+        if let Ok(ReadAnswer { answer, .. }) = &reply {
+            self.provisional.record_answer(Some(sent_id), answer.position, &answer.included_writes);
+        }
         self.handle_answer(now, storage, sent_id, sent, reply)
     }
 

@@ -161,6 +161,9 @@ impl Client {
             return Ok(());
         };
         let sent = SentRead { query: download.query.to_plain_query(), ..*sent };
+        if let Ok(answer) = &slice {
+            self.provisional.record_answer(Some(read_id), answer.position, &answer.included_writes);
+        }
         let observation = slice
             .map_err(ClientError::from)
             .and_then(|answer| self.observe_answer(storage, &sent, ReadAnswer { answer, is_confirmed: true }));

@@ -36,7 +36,7 @@ impl Client {
                 "`subscription` is answered on the device; omit it or `consistency=confirmed`".into(),
             )),
             _ if self.start_local_totals(storage, read_id, &read)? => return Ok(()),
-            _ => ClientError::split_storage_error(self.query_subscription(storage, &name, &read.query))?,
+            _ => ClientError::split_storage_error(self.query_subscription(storage, &name, &read))?,
         };
         if let Ok(ReadOutput { value: ReadValue::Records(page), .. }) = &result
             && let Some(edit_position) = page.items.iter().filter_map(|record| record.edit_position).max()
@@ -65,7 +65,7 @@ impl Client {
                 self.subscription_reads.push(waiting);
                 continue;
             }
-            let result = self.query_subscription(storage, &waiting.name, &waiting.read.query);
+            let result = self.query_subscription(storage, &waiting.name, &waiting.read);
             let result = ClientError::split_storage_error(result)?;
             self.events.push_back(Event::ReadFinished { read_id: waiting.read_id, result });
         }

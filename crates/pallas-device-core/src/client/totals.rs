@@ -173,7 +173,15 @@ impl Client {
             return Ok(false);
         }
         let (snapshot, fetched) = (Some(*snapshot), &FetchedEntries::new());
-        let basis = PageBasis { range, limit: u32::MAX, scope, snapshot, fetched, source: Source::Local };
+        let basis = PageBasis {
+            range,
+            limit: u32::MAX,
+            scope,
+            snapshot,
+            fetched,
+            source: Source::Local,
+            includes_peers: false,
+        };
         while let Some(key) = scan.keys.pop_if(|_| !budget.is_spent()) {
             let entry = self.load_page_entry(storage, &basis, records, key)?;
             records.entries.clear();

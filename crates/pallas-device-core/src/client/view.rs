@@ -14,7 +14,7 @@ use super::Client;
 use super::page::PageBasis;
 use crate::cache::{CacheEntry, CachedState, PageRange, Selector, Slot, create_id_row};
 use crate::storage::{Storage, StorageError};
-use crate::{ClientError, ReadOutput, ReadValue, Source};
+use crate::{ClientError, Read, ReadOutput, ReadValue, Source};
 
 /// The states that a server has supplied for one read. The cache may have had no space for them.
 pub(super) type FetchedEntries = BTreeMap<RecordKey, CacheEntry>;
@@ -45,21 +45,21 @@ impl PageQuery {
 }
 
 impl Client {
-    /// Answers `query` without a server. Returns `None` unless the device has the whole answer or `allows_partial`.
+    /// Answers a read without a server. Returns `None` unless the device has the whole answer or `allows_partial`.
     pub(super) fn read_locally(
         &mut self,
         storage: &mut dyn Storage,
-        query: &Query,
+        &Read { ref query, includes_peers, .. }: &Read,
         allows_partial: bool,
     ) -> Result<Option<ReadOutput>, ClientError> {
         if let Query::Get { key } = query {
             self.access.check(|access| access.can_get_key(key))?;
-            return Ok(self.view_record(storage, key, &FetchedEntries::new(), Source::Local)?);
+            return Ok(self.view_record(storage, key, &FetchedEntries::new(), Source::Local, includes_peers)?);
         }
         self.access.check(|_| true)?;
         let Some(query) = PageQuery::from_query(query) else { return Ok(None) };
         match ClientError::split_storage_error(self.resolve_range(storage, &query))? {
-            Ok(range) => self.view_local_page(storage, &range, query.limit, None, allows_partial),
+            Ok(range) => self.view_local_page(storage, &range, query.limit, None, allows_partial, includes_peers),
             // Without the definition, the device knows of no record in the index.
             Err(ClientError::Query(QueryError::UnknownIndex(_))) if allows_partial => Ok(Some(ReadOutput {
                 value: ReadValue::Records(Page { items: Vec::new(), next: None }),
@@ -76,7 +76,7 @@ impl Client {
         &mut self,
         storage: &mut dyn Storage,
         name: &str,
-        query: &Query,
+        &Read { ref query, includes_peers, .. }: &Read,
     ) -> Result<ReadOutput, ClientError> {
         self.access.check(|_| true)?;
         let query = PageQuery::from_query(query).ok_or_else(|| {
@@ -85,7 +85,8 @@ impl Client {
         let (range, slot) = self.resolve_subscription_range(storage, name, &query)?;
         let report_incomplete = || ClientError::IncompleteSubscription(name.into());
         let scope = self.cache.subscriptions[&slot].get_complete_state().ok_or_else(report_incomplete)?.0.clone();
-        self.view_local_page(storage, &range, query.limit, Some(&scope), false)?.ok_or_else(report_incomplete)
+        self.view_local_page(storage, &range, query.limit, Some(&scope), false, includes_peers)?
+            .ok_or_else(report_incomplete)
     }
 
     /// Returns the range of `query` and the slot of the subscription `name`, if that is complete and has its collection.
@@ -115,9 +116,14 @@ impl Client {
         key: &RecordKey,
         fetched: &FetchedEntries,
         source: Source,
+        includes_peers: bool,
     ) -> Result<Option<ReadOutput>, StorageError> {
         let mut entry = self.load_newest_entry(storage, key, fetched)?;
+        let saved = (includes_peers && self.has_peer_writes(key)).then(|| entry.clone());
         self.overlay.apply_outbox(storage, &self.outbox, &mut entry)?;
+        saved
+            .map(|saved| self.overlay_peer_writes(storage, saved, WritePosition::default(), &mut entry))
+            .transpose()?;
         if entry.state == CachedState::Unknown {
             return Ok(None);
         }
@@ -139,6 +145,7 @@ impl Client {
         limit: u32,
         scope: Option<&Selector>,
         allows_partial: bool,
+        includes_peers: bool,
     ) -> Result<Option<ReadOutput>, ClientError> {
         self.access.check(|access| range.selector.is_readable(access))?;
         let selector = scope.unwrap_or(&range.selector);
@@ -146,7 +153,15 @@ impl Client {
         if snapshot.is_none() && !allows_partial {
             return Ok(None);
         }
-        let basis = PageBasis { range, limit, scope, snapshot, fetched: &FetchedEntries::new(), source: Source::Local };
+        let basis = PageBasis {
+            range,
+            limit,
+            scope,
+            snapshot,
+            fetched: &FetchedEntries::new(),
+            source: Source::Local,
+            includes_peers,
+        };
         let (output, _) = self.view_page(storage, &basis)?;
         // A corrupt row may have restarted the subscription meanwhile.
         Ok((self.cache.find_covering_snapshot(selector) == snapshot).then_some(output))

@@ -199,6 +199,10 @@ impl Device {
             author.send_due_copies(now, storage, peers, client, create_member_key_proof)?,
             forwarding.send_due_messages(now, storage, peers, copies)?,
         ];
+        client.remove_revoked_peer_writes(storage, peers.revocations())?;
+        let (messages, deadline) = client.collect_provisional_messages(now, storage, peers.count_neighbors())?;
+        messages.into_iter().for_each(|(id, message)| peers.send_message(id, PeerMessage::Provisional(message)));
+        deadlines.push(deadline);
         if is_serving && !status.is_revoked && client.server_release >= Release::V0_5 {
             let site_delay = acceptor.link_advice().dial_window.saturating_sub(LinkAdvice::MIN_DIAL_WINDOW) * 4;
             let conditions = ReportConditions {
@@ -228,14 +232,19 @@ impl Relay {
         while let Some(event) = self.peers.events.pop_front() {
             match event {
                 PeerEvent::Opened(connection) => {
+                    self.peers.find_open(connection).inspect(|&peer| client.add_peer(connection, peer.clone()));
                     self.report_stored_ranges(connection);
                     self.forwarding.schedule_inventories(now, &self.peers);
                 }
                 PeerEvent::Message(connection, PeerMessage::Custody(message)) => {
                     self.handle_custody_message(now, storage, client, connection, message)?;
                 }
+                PeerEvent::Message(connection, PeerMessage::Provisional(message)) => {
+                    client.handle_provisional_message(storage, connection, message)?;
+                }
                 PeerEvent::Message(_, PeerMessage::Hello { .. } | PeerMessage::Revocations(_)) => {}
                 PeerEvent::Closed(connection) => {
+                    client.remove_peer(connection);
                     self.author.remove_connection(connection);
                     self.forwarding.remove_connection(connection);
                     self.forwarding.schedule_inventories(now, &self.peers);

@@ -12,6 +12,7 @@ mod full_store;
 mod held_attachments;
 mod packs;
 mod power_loss;
+mod provisional;
 mod read_marks;
 mod reads;
 mod reports;

@@ -1,6 +1,6 @@
 //! Reads of records, lists and log entries.
 
-use pallas_codec::entry::{LogEntry, WritePosition};
+use pallas_codec::entry::{LogEntry, RecordKey, WritePosition};
 use pallas_device_core::{ClientError, Consistency, PartialPages, Read, ReadOutput, ReadValue, RecordView, Source};
 use pallas_model::record::{validate_collection, validate_key};
 use pallas_wire::collection::ATTACHMENT_COLLECTION;
@@ -52,6 +52,8 @@ pub struct ListOptions {
     pub order: SortOrder,
     /// Without a server or a subscription, lists the records that the device has instead of failing.
     pub allow_partial: bool,
+    /// As in [`Device::get_with_peers`].
+    pub include_peers: bool,
 }
 
 impl ListOptions {
@@ -67,6 +69,7 @@ impl Default for ListOptions {
             subscription: None,
             order: SortOrder::default(),
             allow_partial: false,
+            include_peers: false,
         }
     }
 }
@@ -79,11 +82,31 @@ impl Device {
         id: &str,
         consistency: Consistency,
     ) -> Result<Answer<Option<RecordView>>, ClientError> {
-        let key = create_key(collection, id);
+        self.read_record(create_key(collection, id), consistency, false).await
+    }
+
+    /// As [`Self::get`], with the pending writes that the device has from its peers on top.
+    pub async fn get_with_peers(
+        &self,
+        collection: &str,
+        id: &str,
+        consistency: Consistency,
+    ) -> Result<Answer<Option<RecordView>>, ClientError> {
+        self.read_record(create_key(collection, id), consistency, true).await
+    }
+
+    async fn read_record(
+        &self,
+        key: RecordKey,
+        consistency: Consistency,
+        includes_peers: bool,
+    ) -> Result<Answer<Option<RecordView>>, ClientError> {
         validate_key(&key)?;
-        self.run_query(Query::Get { key }, consistency).await?.try_map(|value| match value {
-            ReadValue::Record(value) => Ok(value),
-            _ => Err(report_unexpected_answer()),
+        self.run_read(Read { includes_peers, ..Read::new(Query::Get { key }, consistency) }).await?.try_map(|value| {
+            match value {
+                ReadValue::Record(value) => Ok(value),
+                _ => Err(report_unexpected_answer()),
+            }
         })
     }
 
@@ -166,7 +189,8 @@ impl Device {
             Query::List { collection, .. } if collection == ATTACHMENT_COLLECTION => PartialPages::LastResort,
             _ => PartialPages::Refused,
         };
-        let read = Read { subscription: options.subscription, partial_pages, ..Read::new(query, options.consistency) };
+        let (subscription, includes_peers) = (options.subscription, options.include_peers);
+        let read = Read { subscription, partial_pages, includes_peers, ..Read::new(query, options.consistency) };
         let answer = self.run_read(read).await?;
         self.record_shown_position(answer.cursor, None);
         answer.try_map(|value| match value {

@@ -15,6 +15,7 @@ pub use self::enrolment_proof::EnrolmentProof;
 pub use self::write_copy::{CopyContent, CopyHeader, CopyOrigin, WriteCopy};
 use crate::bounded::deserialize_bounded;
 use crate::identity::{Certificate, RevocationList};
+use crate::provisional::ProvisionalMessage;
 
 const FORMAT: Format = Format::new("a peer message", 1);
 
@@ -38,6 +39,7 @@ pub enum PeerMessage {
     /// Follows a `Hello` with another hash, and each growth of the list.
     Revocations(RevocationList),
     Custody(CustodyMessage),
+    Provisional(ProvisionalMessage),
 }
 
 impl PeerMessage {

@@ -15,7 +15,7 @@ use serde_json::value::RawValue;
 use serde_json::{Value, json};
 
 use super::extract::{NoParameters, Path, Query, Reader, read_settings};
-use super::reads::{Limit, PageParameters};
+use super::reads::{Inclusion, Limit, PageParameters};
 use super::representation::{JsonText, RecordBody, respond_with_page};
 use super::writes::WaitParameters;
 use super::{ApiError, ApiResult};
@@ -55,6 +55,7 @@ pub struct IndexParameters {
     subscription: Option<String>,
     order: SortOrder,
     partial: bool,
+    include: Option<Inclusion>,
 }
 
 #[derive(Default, Deserialize)]
@@ -197,10 +198,30 @@ pub async fn query_index(
     Path(name): Path<String>,
     Query(parameters): Query<IndexParameters>,
 ) -> ApiResult {
-    let IndexParameters { equal, prefix, min, max, r#type, after, limit, consistency, subscription, order, partial } =
-        parameters;
+    let IndexParameters {
+        equal,
+        prefix,
+        min,
+        max,
+        r#type,
+        after,
+        limit,
+        consistency,
+        subscription,
+        order,
+        partial,
+        include,
+    } = parameters;
     let operands = [equal, min, max].map(|operand| operand.map(|operand| r#type.convert_to_json(operand)));
-    let options = ListOptions { after, limit: limit.into(), consistency, subscription, order, allow_partial: partial };
+    let options = ListOptions {
+        after,
+        limit: limit.into(),
+        consistency,
+        subscription,
+        order,
+        allow_partial: partial,
+        include_peers: include.is_some(),
+    };
     Ok(respond_with_page(
         device.query_index(&name, create_condition(prefix, operands)?, options).await?,
         RecordBody::from,

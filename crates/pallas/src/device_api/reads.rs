@@ -28,6 +28,20 @@ pub struct GetParameters {
     pub consistency: Consistency,
 }
 
+/// The `include` parameter of a read.
+#[derive(Clone, Copy, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Inclusion {
+    Peers,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct RecordParameters {
+    consistency: Consistency,
+    include: Option<Inclusion>,
+}
+
 #[derive(Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct ListParameters {
@@ -38,6 +52,7 @@ pub struct ListParameters {
     subscription: Option<String>,
     order: SortOrder,
     partial: bool,
+    include: Option<Inclusion>,
 }
 
 #[derive(Default, Deserialize)]
@@ -65,9 +80,12 @@ impl ChangeParameters {
 pub async fn get_record(
     Reader(device): Reader,
     Path(key): Path<RecordKey>,
-    Query(parameters): Query<GetParameters>,
+    Query(RecordParameters { consistency, include }): Query<RecordParameters>,
 ) -> ApiResult {
-    let Answer { value, source, position, .. } = device.get(&key.collection, &key.id, parameters.consistency).await?;
+    let Answer { value, source, position, .. } = match include {
+        Some(Inclusion::Peers) => device.get_with_peers(&key.collection, &key.id, consistency).await?,
+        None => device.get(&key.collection, &key.id, consistency).await?,
+    };
     let Some(record) = value else {
         let error = ClientError::NotFound(format!("collection {:?} has no record {:?}", key.collection, key.id));
         return Ok((StatusCode::NOT_FOUND, Json(SourcedBody { body: ApiError::from(error), source, position }))
@@ -81,8 +99,16 @@ pub async fn list_records(
     Path(collection): Path<String>,
     Query(parameters): Query<ListParameters>,
 ) -> ApiResult {
-    let ListParameters { prefix, after, limit, consistency, subscription, order, partial } = parameters;
-    let options = ListOptions { after, limit: limit.into(), consistency, subscription, order, allow_partial: partial };
+    let ListParameters { prefix, after, limit, consistency, subscription, order, partial, include } = parameters;
+    let options = ListOptions {
+        after,
+        limit: limit.into(),
+        consistency,
+        subscription,
+        order,
+        allow_partial: partial,
+        include_peers: include.is_some(),
+    };
     Ok(respond_with_page(device.list(&collection, &prefix, options).await?, RecordBody::from))
 }
 

@@ -6,8 +6,8 @@ use axum::Json;
 use axum::body::Bytes;
 use axum::response::{IntoResponse, Response};
 use pallas_device::{
-    Answer, ChangeCursor, Conflict, LogEntry, Operation, Outcome, Page, Receipt, RecordView, Source, WriteId,
-    WritePosition,
+    Answer, ChangeCursor, ConcurrentEdit, Conflict, DeviceValue, LogEntry, Operation, Outcome, Page, PeerChange,
+    Receipt, RecordView, Source, WriteId, WritePosition,
 };
 use serde::{Serialize, Serializer};
 use serde_json::value::RawValue;
@@ -30,6 +30,29 @@ pub struct RecordBody {
     #[serde(skip_serializing_if = "Option::is_none")]
     edit_position: Option<WritePosition>,
     pending: bool,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    peer_changes: Vec<PeerChange>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    concurrent_edits: Vec<ConcurrentEditBody>,
+}
+
+#[derive(Serialize)]
+struct ConcurrentEditBody {
+    member: String,
+    values: Vec<DeviceValueBody>,
+}
+
+#[derive(Serialize)]
+struct DeviceValueBody {
+    device: String,
+    value: Option<JsonText>,
+}
+
+impl From<ConcurrentEdit> for ConcurrentEditBody {
+    fn from(ConcurrentEdit { member, values }: ConcurrentEdit) -> Self {
+        let convert_value = |DeviceValue { device, value }| DeviceValueBody { device, value: value.map(JsonText) };
+        Self { member, values: values.into_iter().map(convert_value).collect() }
+    }
 }
 
 impl From<RecordView> for RecordBody {
@@ -40,6 +63,8 @@ impl From<RecordView> for RecordBody {
             version: record.version,
             edit_position: record.edit_position,
             pending: record.has_pending_writes,
+            peer_changes: record.peer_changes,
+            concurrent_edits: record.concurrent_edits.into_iter().map(Into::into).collect(),
         }
     }
 }

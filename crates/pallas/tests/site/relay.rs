@@ -175,3 +175,68 @@ fn devices_connect_to_each_other_only_while_their_server_is_dead() {
     assert_eq!(logged, [write_id]);
     wait_for_relay_status(&devices, "carried_writes", 0.into());
 }
+
+/// Returns the response to a read of `path` that includes peers.
+fn read_provisional(phone: &Phone, path: &str) -> Value {
+    phone.node.send_get(&format!("/v1/{path}{}include=peers", if path.contains('?') { "&" } else { "?" })).1
+}
+
+fn subscribe_team(site: &mut Site, team: &mut [Phone]) {
+    for phone in team {
+        phone.start_at_site(site);
+        assert_eq!(phone.node.retry_get("/v1/indexes/names/records?consistency=confirmed").0, 200);
+        for collection in ["patients", "stock"] {
+            let path = format!("/v1/subscriptions/{collection}");
+            assert_eq!(phone.node.send_request("PUT", &path, &json!({"collection": collection})).0, 200);
+            wait_until("the subscription is complete", || phone.node.send_get(&path).1["complete"] == true);
+        }
+    }
+}
+
+#[test]
+fn a_team_sees_its_own_work_once_also_after_one_phone_has_delivered_it() {
+    const WRITE_COUNT: usize = 200;
+    let (mut site, _primary, devices) = Site::start(SITE_DEVICE_COUNT);
+    let definition = json!({"collection": "patients", "field": "name"});
+    assert_eq!(devices[0].send_request("PUT", "/v1/indexes/names?wait=saved", &definition).0, 200);
+    devices[0].save_write("PUT", "stock/ors", &json!({"count": 100}));
+    let mut team = enrol_team(&mut site, (0..4).map(|index| format!("phone-{index}")));
+    subscribe_team(&mut site, &mut team);
+    start_team_in_field(&mut site, &mut team);
+    for (index, phone) in team.iter().enumerate() {
+        phone.register_people(WRITE_COUNT);
+        phone.node.enqueue_write("PATCH", "stock/ors", &json!({"shelf": index.min(1)}));
+        phone.node.enqueue_write("POST", "stock/ors/increment", &json!({"count": -10}));
+    }
+    let wait_for_counts = |phone: &Phone, stock_count: usize| {
+        wait_until("the stock adds up", || {
+            read_provisional(phone, "records/stock/ors")["value"]["count"] == stock_count
+        });
+        let count_items = |path| read_provisional(phone, path)["items"].as_array().unwrap().len();
+        assert_eq!(count_items("records/patients?limit=2000"), 4 * WRITE_COUNT);
+        assert_eq!(count_items("indexes/names/records?prefix=phone-3&limit=2000"), WRITE_COUNT);
+    };
+
+    team.iter().for_each(|phone| wait_for_counts(phone, 60));
+    let stock = read_provisional(&team[0], "records/stock/ors");
+    assert_eq!((&stock["pending"], &stock["concurrent_edits"][0]["member"]), (&json!(true), &json!("/shelf")));
+    assert_eq!(stock["peer_changes"].as_array().unwrap().len(), 3);
+    assert_eq!(team[0].node.send_get("/v1/records/stock/ors").1["value"], json!({"count": 90, "shelf": 0}));
+    assert_eq!(read_provisional(&team[0], "records/stock/ors?consistency=confirmed")["error"], "invalid_request");
+
+    team[0].wait_for_carried_writes(3 * (WRITE_COUNT + 2));
+    team[0].start_at_site(&mut site);
+    wait_until("the subscription has the delivered writes", || {
+        let (_, page) = team[0].node.send_get("/v1/records/stock?subscription=stock");
+        page["items"][0]["value"]["count"] == 60 && page["items"][0]["pending"] == false
+    });
+    start_team_in_field(&mut site, &mut team);
+    for phone in &team[1..] {
+        // A write that follows the meeting is certainly newer than the saved state of the first phone.
+        let key = format!("stock/{}", phone.node.name);
+        phone.node.enqueue_write("PUT", &key, &json!({}));
+        wait_until("the phones have met", || read_provisional(&team[0], &format!("records/{key}"))["pending"] == true);
+        phone.node.enqueue_write("POST", "stock/ors/increment", &json!({"count": -1}));
+    }
+    team.iter().for_each(|phone| wait_for_counts(phone, 57));
+}

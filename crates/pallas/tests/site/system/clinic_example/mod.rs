@@ -85,6 +85,44 @@ fn offline_work_of_two_tablets_is_pending_until_a_spare_has_rebuilt_the_site() {
 
 #[test]
 #[ignore = "needs Python, chromium and chromedriver"]
+fn two_tablets_without_a_server_show_the_work_of_each_other_as_provisional() {
+    let (mut site, mut primary, devices) = Site::start(7);
+    devices[0].save_write("PUT", "patients/1", &json!({"name": "Ana"}));
+    devices[0].save_write("PUT", "stock/ORS", &json!({"count": 5}));
+    let tablets = Tablet::start_peers(&mut site);
+    for tablet in &tablets {
+        tablet.wait_for_rows("#stock", &["ORS: 5 (saved)"]);
+        tablet.wait_for_rows("#patients", &["Ana (saved)"]);
+        for name in ["stock", "patients"] {
+            wait_until("the subscription is complete", || {
+                tablet.device.send_get(&format!("/v1/subscriptions/{name}")).1["complete"] == true
+            });
+        }
+        wait_until("the tablet has its proof", || tablet.device.get_status()["relay"]["has_enrolment_proof"] == true);
+    }
+    primary.kill();
+    let [first, second] = &tablets;
+
+    for tablet in &tablets {
+        tablet.browser.wait_for_text("Offline");
+        tablet.click_element("#stock button");
+    }
+    first.device.enqueue_write("PATCH", "patients/1", &json!({"note": "penicillin"}));
+
+    tablets.iter().for_each(|tablet| tablet.wait_for_rows("#stock", &["ORS: 3 (provisional)"]));
+    second.wait_for_rows("#patients", &["Ana: penicillin (provisional)"]);
+    second.browser.wait_for_text("unsaved changes of device-7");
+    second.click_element("#patients button");
+    second.submit_form("edit-patient", &[("note", "none")]);
+    first.wait_for_rows("#patients", &["Ana: none (concurrent)"]);
+    first.browser.wait_for_text(r#""penicillin" on device-7"#);
+    first.check_layout("provisional");
+    primary.start();
+    tablets.iter().for_each(|tablet| tablet.wait_for_rows("#stock", &["ORS: 3 (saved)"]));
+}
+
+#[test]
+#[ignore = "needs Python, chromium and chromedriver"]
 fn concurrent_edits_merge_or_are_listed_with_both_values() {
     let (mut site, _primary, devices) = Site::start(7);
     devices[0].save_write("PUT", "patients/1", &json!({"name": "Ana"}));

@@ -19,6 +19,15 @@ impl Tablet {
         Self::open_app(site, Site::start_device)
     }
 
+    /// Returns two tablets that connect to each other while they have no server.
+    pub fn start_peers(site: &mut Site) -> [Self; 2] {
+        let addresses = [(); 2].map(|()| site.allocate_address());
+        [0, 1].map(|index| {
+            let peer_arguments = format!("--peer-listen {} --peer {}", addresses[index], addresses[1 - index]);
+            Self::open_app(site, |site, arguments| site.start_device(&format!("{arguments} {peer_arguments}")))
+        })
+    }
+
     /// `access` has the options `--read` and `--write` of the device's credential.
     pub fn start_with_role(site: &mut Site, name: &str, access: &str) -> Self {
         site.run_command(&format!(
