@@ -33,5 +33,6 @@ One put took 7 ms with its fsync, and 1,000 patches of subscribed records 169 ms
 ## What remains
 
 - Two valid edits of different devices can combine into an invalid record. Nothing lists the invalid records.
-- The validator has no bound on its time. A schema whose references double at each step would hold the storage thread, so give `_schemas` only to trusted roles.
+- A recursive schema is refused. With a `oneOf` of four kinds, a valid record of 400 bytes and 12 levels held the storage thread for over 20 s, because the
+  validator remembers no result. Bounding the work for each record would need a second walk of the schema.
 - A `put` with over 128 levels, an unpaired surrogate or a number beyond a double is refused in a collection with a schema.

@@ -11,6 +11,9 @@ use crate::panic_guard::catch_panic;
 use crate::record::{Decimal, apply_operation, apply_operations};
 
 pub const MAX_SCHEMA_BYTES: usize = 64 << 10;
+/// The limit after each `$ref` is replaced by its target. It bounds the work for each value of a record.
+const MAX_EXPANDED_SUBSCHEMAS: usize = 10_000;
+const MAX_EXPANDED_DEPTH: usize = 128;
 const MAX_REASON_CHARS: usize = 300;
 const SCHEMA_URL: &str = "pallas:///schema";
 
@@ -18,6 +21,8 @@ const SCHEMA_URL: &str = "pallas:///schema";
 const CONDITIONAL_KEYWORDS: [&str; 5] = ["then", "else", "dependentSchemas", "dependencies", "unevaluatedProperties"];
 /// In the location of a subschema, a name follows each of these.
 const NAMING_KEYWORDS: [&str; 4] = ["properties", "patternProperties", "$defs", "definitions"];
+/// The values of these are no subschemas, or apply only through a `$ref`.
+const INERT_KEYWORDS: [&str; 6] = ["const", "enum", "default", "examples", "$defs", "definitions"];
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the JSON Schema is invalid: {0}")]
@@ -51,12 +56,13 @@ struct Instance<'a> {
 }
 
 impl RecordSchema {
-    /// A `$ref` can name only parts of `json`, and the standard's own schemas.
+    /// A `$ref` can name only a part of `json` that does not lead back to it.
     pub fn compile(json: &[u8]) -> Result<Self, InvalidSchema> {
         if json.len() > MAX_SCHEMA_BYTES {
             return Err(InvalidSchema(format!("it has {} bytes; the limit is {MAX_SCHEMA_BYTES}", json.len())));
         }
         let document = serde_json::from_slice(json).map_err(|error| InvalidSchema(error.to_string()))?;
+        count_subschemas(&document, &document, 0, &mut 0).map_err(InvalidSchema)?;
         let compile_document = || {
             let (mut compiler, mut schemas) = (Compiler::new(), Schemas::new());
             // The default loader reads files.
@@ -116,6 +122,40 @@ impl RecordSchema {
         catch_panic(validate_value).ok_or_else(|| report_unchecked_record("the validator has failed"))?;
         Ok(violations)
     }
+}
+
+/// Adds the subschemas of `schema` to `count`. The validator remembers no result, so its time is exponential in the depth of a
+/// record if references form a cycle, and in the size of the schema if they multiply.
+fn count_subschemas(root: &Value, schema: &Value, depth: usize, count: &mut usize) -> Result<(), String> {
+    let keywords = match schema {
+        Value::Array(items) => return items.iter().try_for_each(|item| count_subschemas(root, item, depth, count)),
+        Value::Object(keywords) => keywords,
+        _ => return Ok(()),
+    };
+    *count += 1;
+    if *count > MAX_EXPANDED_SUBSCHEMAS || depth > MAX_EXPANDED_DEPTH {
+        return Err(format!(
+            "it is recursive, or its references expand to over {MAX_EXPANDED_SUBSCHEMAS} subschemas or {MAX_EXPANDED_DEPTH} levels"
+        ));
+    }
+    let mut count_child = |child| count_subschemas(root, child, depth + 1, count);
+    keywords.iter().try_for_each(|(keyword, value)| match (keyword.as_str(), value) {
+        (keyword, _) if INERT_KEYWORDS.contains(&keyword) => Ok(()),
+        ("$ref", Value::String(reference)) => {
+            let target = reference.strip_prefix('#').and_then(|pointer| root.pointer(pointer));
+            count_child(
+                target.ok_or_else(|| {
+                    format!("$ref {reference:?} is no pointer to one of its parts, such as #/$defs/NAME")
+                })?,
+            )
+        }
+        ("$dynamicRef" | "$recursiveRef", _) => Err(format!("{keyword} is not supported")),
+        ("$id" | "id", Value::String(_)) if depth > 0 => Err(format!("{keyword} is supported only at the top level")),
+        ("properties" | "patternProperties" | "dependentSchemas" | "dependencies", Value::Object(named)) => {
+            named.values().try_for_each(&mut count_child)
+        }
+        _ => count_child(value),
+    })
 }
 
 fn parse_record(json: &[u8]) -> Result<Value, Violation> {
@@ -275,6 +315,24 @@ mod tests {
         let check_patch = |patch| find_refused_member(Some(json!({"stock": "many"})), &[(Patch, patch)]);
         assert_eq!(check_patch(json!({"price": 1})), None);
         assert_eq!(check_patch(json!({"stock": "few"})).as_deref(), Some("stock"));
+    }
+
+    #[test]
+    fn a_schema_whose_check_can_take_exponential_time_is_refused() {
+        let create_level = |index: usize| {
+            let next = json!({"$ref": format!("#/$defs/{}", index + 1)});
+            (index.to_string(), if index < 20 { json!({"allOf": [next, next]}) } else { json!({}) })
+        };
+        for schema in [
+            json!({"$ref": "#"}),
+            json!({"properties": {"default": {"items": {"$ref": "#"}}}}),
+            json!({"$ref": "#/$defs/0", "$defs": serde_json::Map::from_iter((0..=20).map(create_level))}),
+        ] {
+            let error = RecordSchema::compile(schema.to_string().as_bytes()).unwrap_err();
+            assert!(error.0.contains("recursive"), "{error}");
+        }
+        let with_data = json!({"$id": "https://example.org/card", "properties": {"id": {"default": {"$ref": "#"}}}});
+        assert!(RecordSchema::compile(with_data.to_string().as_bytes()).is_ok());
     }
 
     #[test]

@@ -269,11 +269,21 @@ fn convert_groups(value: ReadValue) -> Vec<(String, u64, i64)> {
     groups.into_iter().map(convert_group).collect()
 }
 
+fn read_page(fixture: &mut Fixture, condition: &Condition) -> Records {
+    let (condition, order) = (condition.to_index_condition(), SortOrder::Ascending);
+    let query = Query::Index { name: "list".into(), condition, after: None, limit: 100, order };
+    let ReadValue::Records(page) = fixture.read_output(query).unwrap().value else { panic!("expected records") };
+    page.items.into_iter().map(|record| (record.id, serde_json::from_slice(&record.value).unwrap())).collect()
+}
+
 #[test]
 fn totals_equal_those_of_a_naive_model() {
     run_model(|fixture, records, condition| {
         let field = *FIELDS.choose(&mut fixture.rng).unwrap();
         let output = fixture.read_output(create_totals_query(condition.to_index_condition(), Some(field))).unwrap();
+        // An answer that is not current must still add up what a page shows.
+        let is_current = is_current(fixture, &output);
+        let records = if is_current { records.clone() } else { read_page(fixture, condition) };
         let matches = records.values().filter(|record| condition.find_row(record).is_some());
         let rows = matches.flat_map(|record| list_values(record, field).into_iter().map(move |key| (key, record)));
         let rows = rows.sorted_by(|left, right| compare_values(&left.0, &right.0)).collect_vec();
@@ -282,10 +292,7 @@ fn totals_equal_those_of_a_naive_model() {
             (rows[0].0.to_string().to_lowercase(), rows.len() as u64, sum)
         };
         let expected = rows.chunk_by(|left, right| compare_values(&left.0, &right.0).is_eq()).map(sum_group);
-        let is_current = is_current(fixture, &output);
-        if is_current {
-            assert_eq!(convert_groups(output.value), expected.collect_vec(), "{condition:?}");
-        }
+        assert_eq!(convert_groups(output.value), expected.collect_vec(), "{condition:?}");
         is_current && !rows.is_empty()
     });
 }
