@@ -4,7 +4,7 @@ use super::{DeviceBody, DeviceMessage, ServerBody, ServerMessage};
 use crate::acceptor_message::{AcceptorRequest, AcceptorResponse};
 use crate::airtime::LONG_SAMPLE_BYTES;
 use crate::client_message::{ClientReply, ClientRequest};
-use crate::holder_message::HolderRequest;
+use crate::holder_message::{HolderRequest, HolderResponse};
 
 /// Lets a reply stand for the acknowledgement of its request. A wrong role costs packets, but loses no message.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -44,6 +44,7 @@ impl From<&ServerMessage> for ExchangeRole {
         let ServerMessage::Fenced { body, .. } = message else { return Self::default() };
         match body {
             ServerBody::Acceptor(AcceptorRequest::Append { .. }) => Self { is_unordered: true, ..Self::REQUEST },
+            ServerBody::Holder(HolderRequest::ReadRows { .. }) => Self { is_unordered: true, ..Self::REQUEST },
             ServerBody::Holder(HolderRequest::Read { length, .. }) => {
                 Self { is_duplicated: u64::from(*length) > LONG_SAMPLE_BYTES, ..Self::default() }
             }
@@ -71,7 +72,7 @@ impl From<&DeviceMessage> for ExchangeRole {
                 | ClientRequest::TaggedKnownErasures { .. }
                 | ClientRequest::FrameReceived(_),
             ) => Self::for_reply(1),
-            DeviceBody::Acceptor(AcceptorResponse::Appended { .. }) => {
+            DeviceBody::Acceptor(AcceptorResponse::Appended { .. }) | DeviceBody::Holder(HolderResponse::Rows { .. }) => {
                 Self { is_unordered: true, ..Self::for_reply(1) }
             }
             _ => Self::default(),

@@ -196,6 +196,8 @@ impl RangeFetcher {
             }
         }
         let holder_count = round.len();
+        let (queued_count, open_count) = (self.queued.len(), self.open.len());
+        tracing::debug!(holder_count, byte_count, queued_count, open_count, "requesting a round of sections");
         round.into_iter().for_each(|(holder, ranges)| self.send_request(context, holder, ranges));
         holder_count
     }

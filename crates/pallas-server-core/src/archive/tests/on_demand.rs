@@ -1,5 +1,6 @@
 //! Rebuilds under the restore policy `on-demand`, and the rounds in which sections are fetched.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use pallas_wire::stripe::Stripe;
@@ -192,4 +193,51 @@ fn a_restore_whose_tail_needs_a_departed_holder_is_blocked_and_names_the_stripe(
     assert_eq!(site.archive.list_blocked_stripes(&site.presence).hashes, [ranges[0].hash].into());
     site.connect(0..DEVICE_COUNT);
     site.run_until(|site| site.live.iter_remote_entries().all(|(hash, ..)| hash != ranges[0].hash));
+}
+
+#[test]
+fn a_spare_that_has_deleted_its_older_copy_for_space_copies_everything_first() {
+    let mut site = start_site(Duration::ZERO);
+    site.start_server(MemoryFiles::default());
+    site.live.files.stripes.insert(DISK_FILLING_STRIPE, Default::default());
+
+    site.finish_restore();
+
+    assert!(site.archive.has_all_stripes());
+    assert_eq!(site.get_status().full_copy_reason, Some(FullCopyReason::DiskFull.to_string()));
+}
+
+#[test]
+fn a_history_with_gaps_is_never_served_on_demand() {
+    let mut site = start_site(Duration::ZERO);
+    let lost_hash = list_blocks(&site)[0].hash();
+    corrupt_stripe(&mut site, lost_hash, 0..DEVICE_COUNT);
+    site.start_server(MemoryFiles::default());
+    site.run_until(|site| site.archive.is_restore_blocked());
+    site.archive.permit_losses([lost_hash].into());
+    site.run_until(|site| site.archive.is_restored());
+    site.expected_log.clone_from(&site.live.log);
+    site.finish_restore();
+    site.run_until(|site| !site.archive.is_holding_admission());
+
+    site.rebuild_from_devices();
+
+    assert!(site.archive.has_all_stripes());
+    assert_eq!(site.get_status().full_copy_reason, Some(FullCopyReason::Gaps.to_string()));
+}
+
+#[test]
+fn a_dozen_devices_of_a_large_site_hold_every_outlined_block() {
+    let config = ArchiveConfig { min_on_demand_saving: Duration::ZERO, min_fragment_bytes: 1, ..create_config() };
+    let mut site = Site::start_with(config, 300, 100_000_000);
+    set_policy(&mut site, RestorePolicy::OnDemand);
+
+    site.seal_stripes(8);
+
+    let list_range_holders = |stripe: &Arc<Stripe>| {
+        let holders = stripe.count_fragments_by_holder(|_| true).into_iter();
+        BTreeSet::from_iter(holders.filter(|&(_, count)| count == 3))
+    };
+    let holder_sets = BTreeSet::from_iter(list_blocks(&site).iter().map(list_range_holders));
+    assert_eq!(Vec::from_iter(holder_sets.iter().map(BTreeSet::len)), [12]);
 }
