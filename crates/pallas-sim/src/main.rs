@@ -46,6 +46,9 @@ struct Arguments {
     /// Upload attachments in every seed.
     #[arg(long, global = true)]
     uploads: bool,
+    /// Set the restore policy `on-demand` in every seed.
+    #[arg(long, global = true)]
+    on_demand: bool,
     /// Give every server two addresses.
     #[arg(long, global = true)]
     second_addresses: bool,
@@ -89,6 +92,7 @@ fn main() -> ExitCode {
         erasures,
         rekeys,
         uploads,
+        on_demand,
         second_addresses,
         relay,
         jobs,
@@ -118,6 +122,7 @@ fn main() -> ExitCode {
         is_erasure_forced: erasures,
         is_rekey_forced: rekeys,
         is_upload_forced: uploads,
+        is_on_demand_forced: on_demand,
         has_second_addresses: second_addresses,
         has_relay: relay,
     };

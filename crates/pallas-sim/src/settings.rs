@@ -33,6 +33,8 @@ pub struct Options {
     pub is_rekey_forced: bool,
     /// Gives every seed uploads and the space for them, which otherwise one in eight has.
     pub is_upload_forced: bool,
+    /// Gives every seed the restore policy `on-demand` and the space for it, which otherwise one in 16 has.
+    pub is_on_demand_forced: bool,
     /// Gives every server two addresses, to each of which the devices connect (rule S10).
     pub has_second_addresses: bool,
     /// Connects the devices that have no server to each other, one of which tampers with copies (rules P1 to P6).
@@ -199,7 +201,7 @@ impl Settings {
         if seed % 4 < 2 {
             settings.archive.max_rekey_step_bytes = 2_000;
         }
-        if options.is_upload_forced {
+        if options.is_upload_forced || options.is_on_demand_forced {
             (settings.fragment_capacity_bytes, settings.storage_cap_bytes) = (1 << 29..1 << 30, 1 << 20..1 << 27);
         }
         // Content gets no share of a small store.
@@ -209,14 +211,14 @@ impl Settings {
         {
             settings.upload_count = MAX_UPLOAD_COUNT;
         }
-        if seed % 2 == 1 {
-            settings.shrink_pages(seed);
+        if seed % 2 == 1 || options.is_on_demand_forced {
+            settings.shrink_pages(seed, options);
         }
         settings
     }
 
     /// Makes a short history need subpages, and adds attachments, which some seeds restore only while serving.
-    fn shrink_pages(&mut self, seed: u64) {
+    fn shrink_pages(&mut self, seed: u64, options: Options) {
         let rng = &mut ChaCha8Rng::seed_from_u64(seed);
         rng.set_stream(2);
         // No write has reserved the space of these stripes.
@@ -228,7 +230,7 @@ impl Settings {
             self.archive.defers_attachments = choose_value(rng, &[false, false, false, true]);
             self.restore_policy = if rng.random_bool(0.75) { RestorePolicy::Records } else { RestorePolicy::Full };
             self.max_copy_latency = choose_duration(rng, &[0, 10_000, 40_000]);
-            if self.restore_policy == RestorePolicy::Records && rng.random_bool(0.5) {
+            if self.restore_policy == RestorePolicy::Records && rng.random_bool(0.5) || options.is_on_demand_forced {
                 (self.restore_policy, self.archive.min_on_demand_saving) = (RestorePolicy::OnDemand, Duration::ZERO);
             }
         }
