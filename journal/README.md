@@ -38,6 +38,7 @@ Each file has one decision: its problem, the options with their numbers, and wha
 | [What a pull loses beside its fragments](pull-overheads.md) | Current |
 | [Serving from the stripes](serving-from-stripes.md) | Current |
 | [Verification in place](verification-in-place.md) | Current |
+| [Restore on demand](on-demand-restore.md) | Current |
 | [Deferred attachments](deferred-attachments.md) | Superseded in part by [verification-in-place](verification-in-place.md) |
 | [Where a standby gets its stripes](standby-prefetch.md) | Current |
 | [A rebuild's progress and time left](rebuild-progress.md) | Current |

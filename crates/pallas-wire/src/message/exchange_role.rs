@@ -72,9 +72,8 @@ impl From<&DeviceMessage> for ExchangeRole {
                 | ClientRequest::TaggedKnownErasures { .. }
                 | ClientRequest::FrameReceived(_),
             ) => Self::for_reply(1),
-            DeviceBody::Acceptor(AcceptorResponse::Appended { .. }) | DeviceBody::Holder(HolderResponse::Rows { .. }) => {
-                Self { is_unordered: true, ..Self::for_reply(1) }
-            }
+            DeviceBody::Acceptor(AcceptorResponse::Appended { .. })
+            | DeviceBody::Holder(HolderResponse::Rows { .. }) => Self { is_unordered: true, ..Self::for_reply(1) },
             _ => Self::default(),
         }
     }

@@ -23,6 +23,8 @@ use crate::link::Class;
 /// A serving server waits this long after a round for each holder that it has asked, so that the channel accesses of the
 /// rounds take about a tenth of the link.
 const PAUSE_PER_HOLDER: Duration = Duration::from_millis(8);
+/// The same before it serves. Without any pause, each range of the tail would get a round of its own.
+const RESTORE_PAUSE_PER_HOLDER: Duration = Duration::from_millis(2);
 /// A round ends with the range that reaches this size. For a larger range, the whole stripe is pulled.
 const MAX_ROUND_BYTES: u32 = 96 << 10;
 /// Backlogs get no further round while this many ranges are on their way.
@@ -132,7 +134,8 @@ impl RangeFetcher {
     pub fn run_due_work(&mut self, context: &mut Context, manifest: &Manifest, is_serving: bool) -> BTreeSet<Hash> {
         while self.has_due_ranges(context) && context.is_due(self.next_round_at) {
             let holder_count = self.start_round(context, manifest);
-            self.next_round_at = context.now + PAUSE_PER_HOLDER * holder_count as u32 * u32::from(is_serving);
+            let pause_per_holder = if is_serving { PAUSE_PER_HOLDER } else { RESTORE_PAUSE_PER_HOLDER };
+            self.next_round_at = context.now + pause_per_holder * holder_count as u32;
         }
         self.failed_stripes.iter().for_each(|_| RareState::SectionGivenUp.record());
         std::mem::take(&mut self.failed_stripes)

@@ -442,7 +442,9 @@ impl Site {
     fn execute_work(&mut self, workspace: Workspace, work: Work) -> WorkResult {
         match (workspace, work) {
             (_, work) if (self.is_failing)(&work) => Err(WorkError::from_cause("injected failure")),
-            (_, Work::IngestStripe(_) | Work::IngestOutline { .. }) if self.live.read_stripe(DISK_FILLING_STRIPE).is_some() => {
+            (_, Work::IngestStripe(_) | Work::IngestOutline { .. })
+                if self.live.read_stripe(DISK_FILLING_STRIPE).is_some() =>
+            {
                 Err(std::io::Error::from(std::io::ErrorKind::StorageFull).into())
             }
             (_, Work::CompareScratch) if self.live.log.starts_with(&self.scratch.log) => Ok(WorkOutput::Done),

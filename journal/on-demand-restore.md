@@ -1,0 +1,46 @@
+# Restore on demand
+
+A rebuild's time follows the history: 72 s at 20 GB, and five times that at 100 GB. Under the policy `on-demand` (rule S12), a spare
+pulls only the dictionaries, the outlines of the blocks and the sections of the tail's records, and then serves. It reuses
+[verification in place](verification-in-place.md), the [stripe fetcher](stripe-fetcher.md) and the later copy, and merges by key range do the background rewrite.
+
+## The outline is the start of its block's stripe
+
+The first design gave each segment stripes of directories, filters and index runs. Every merge, erasure and rekey would then have to keep
+those consistent with the blocks, and an erased name would survive in one that was missed. As the prefix of the block's own stripe, an outline is
+replaced with it, and interleaving lets a spare pull that prefix alone.
+
+| Choice | Instead of | Why |
+|---|---|---|
+| An index row names a section | A row for each record | A tenth of the space. A search fetches the section anyway |
+| Reserved collections are fetched like any other | A list of eager collections | A view cannot be built without its markers, because the read fails |
+| A remote record is replayed from all its versions | Ranges for snapshots | A write needs all versions anyway. A long chain costs more sections, in one round |
+| Segments under 64 MiB have no outlines | Outlines everywhere | They have no static models, so their sections cannot be decoded alone |
+
+## Remote data is an error
+
+A block's source is local or remote, and every read of a remote one returns `StoreError::Pending` until its section is on the disk. No reader has
+a case of its own, so none can forget one. Reads that need no section of their own, such as the change feed and a receipt without its keys, need the whole stripe.
+
+## Rounds need common holders
+
+A range is decoded from any k fragments, so it costs an exchange with each of their holders. These are single runs of `scenarios/on-demand.toml` at
+`--scale 0.1`, on a machine that other work kept busy. Times are from the spare's start.
+
+| Placement of outlined stripes | Holders a round | Serving | Ready | Drained |
+|---|--:|--:|--:|--:|
+| As any other: 8 groups, one fragment on each device | about 150, estimated | 16.0 s | 66.4 s | 112 s |
+| **One group, and 3 fragments on each of the 12 largest stable devices** | 9 | 7.6 s | 11.3 s | 28 s |
+
+The second run also sent its requests unordered. A stripe still has 96 fragments, so it has 72 holders, and its margin falls from 72 to 48. A site with
+up to 36 stable devices keeps its placement, which already gives each of them several fragments. The pause after a round grows with its holders, so a site
+without common holders gets slow misses instead of a collapsed link.
+
+## Limits
+
+- A query has no budget of cold bytes. A large subscription or total fetches all its sections, at the urgency of a backlog or a read.
+- A holder reads and checks a whole fragment, about 20 kB, for each range.
+- Any connected holder counts toward the margin, also a phone that is about to sleep. The copy takes the link once the margin falls.
+- A range has no tag for each fragment, so a wrong one costs the pull of its stripe.
+- During the copy, the server encodes the blocks of backlogs again, because it admits their writes one by one.
+- If a defect of the encoder leaves a block without an outline, the rewrite tries that block again and again.
