@@ -123,6 +123,10 @@ impl Storage for MemoryStorage {
         })
     }
 
+    fn has_excess_custody(&self) -> bool {
+        self.available_bytes(Table::Custody) == 0
+    }
+
     fn recovery_reserve_bytes(&self) -> u64 {
         0
     }

@@ -3,13 +3,15 @@
 //! The copies of one producer under one credential form a *series*. A row's key has its range of sequences, so the index is
 //! loaded without reading any copy.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use pallas_codec::entry::{ProducerId, WriteId};
 use pallas_codec::signing::PublicKey;
 use pallas_wire::identity::{Certificate, RevocationList, Role};
-use pallas_wire::relay::{AuthoredCopies, CarriedRange, CopyCursor, MAX_RANGE_COUNT, WriteCopy};
+use pallas_wire::relay::{
+    AuthoredCopies, CarriedRange, CopyCursor, CustodyMessage, MAX_RANGE_COUNT, PeerMessage, WriteCopy,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::rows::{load_row, try_store_row};
@@ -93,6 +95,8 @@ pub struct CopyStore {
     series: BTreeMap<SeriesId, Series>,
     /// The number of writes in the copies, if it has been counted since their last change.
     write_count: std::cell::Cell<Option<u64>>,
+    /// The authors that have lost a copy to damage or to a lack of space, and are yet to be told.
+    pub outdated_authors: BTreeSet<PublicKey>,
 }
 
 impl CopyStore {
@@ -129,6 +133,11 @@ impl CopyStore {
     /// Iterates over the ranges of the authors that `is_selected` accepts.
     pub fn iter_ranges(&self, is_selected: impl Fn(PublicKey) -> bool) -> impl Iterator<Item = CarriedRange> {
         self.series.values().filter(move |series| is_selected(series.row.id.0)).flat_map(Series::list_ranges)
+    }
+
+    /// Returns the message that tells `author` which of its writes the device stores.
+    pub fn create_report(&self, author: PublicKey) -> PeerMessage {
+        PeerMessage::Custody(CustodyMessage::Stored(self.iter_ranges(|key| key == author).collect()))
     }
 
     /// Returns whether a server has been told of the series of `range`. Such a series is not forwarded, so it expires.
@@ -202,6 +211,7 @@ impl CopyStore {
             else {
                 series.delete_copy(storage, last)?;
                 self.write_count.take();
+                self.outdated_authors.insert(author);
                 break;
             };
             (byte_count, sequence) = (byte_count + copy.size_bytes(), last + 1);
@@ -247,7 +257,7 @@ impl CopyStore {
         self.write_count.take();
     }
 
-    /// Deletes discarded copies, and the newest ones while other tables need their space. Returns whether more are due.
+    /// Deletes discarded copies, and the newest ones while other tables need their space. Returns whether more work is due.
     pub fn delete_due_copies(&mut self, storage: &mut dyn Storage) -> Result<bool, StorageError> {
         let mut deletion_count = 0;
         for series in self.series.values_mut() {
@@ -267,11 +277,12 @@ impl CopyStore {
             series.delete_copy(storage, last)?;
             deletion_count += 1;
             self.write_count.take();
+            self.outdated_authors.insert(series.row.id.0);
         }
         for (_, series) in self.series.extract_if(.., |_, series| series.copies.is_empty()) {
             storage.delete(Table::Custody, &series.number.to_be_bytes())?;
         }
-        Ok(deletion_count == MAX_DELETION_COUNT)
+        Ok(deletion_count == MAX_DELETION_COUNT || !self.outdated_authors.is_empty())
     }
 }
 

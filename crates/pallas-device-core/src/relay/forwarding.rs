@@ -74,6 +74,11 @@ impl Forwarding {
         peers: &mut Peers,
         copies: &mut CopyStore,
     ) -> Result<Option<Instant>, StorageError> {
+        let outdated_authors = std::mem::take(&mut copies.outdated_authors);
+        let outdated_peers = peers.iter_open().filter(|(_, peer)| outdated_authors.contains(&peer.key));
+        for (connection, key) in Vec::from_iter(outdated_peers.map(|(connection, peer)| (connection, peer.key))) {
+            peers.send_message(connection, copies.create_report(key));
+        }
         if self.inventory_time.take_if(|time| *time <= now).is_some() && peers.is_team() {
             self.send_inventories(peers, copies);
         }

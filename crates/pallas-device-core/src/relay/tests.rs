@@ -207,6 +207,21 @@ fn a_large_write_leaves_half_of_the_quota_to_records_and_counts_for_no_later_wri
 }
 
 #[test]
+fn a_carrier_that_deletes_copies_for_space_tells_their_author() {
+    let mut team = Team::start(2);
+    team.connect_phones(0, 1);
+    let write_id = team.phones[0].put_random_record(40_000);
+    team.run_for_seconds(2);
+    assert_eq!(team.phones[0].device.count_copies(write_id), 1);
+
+    team.phones[1].storage.capacity_bytes = Some(20_000);
+    team.run_for_seconds(2);
+
+    assert_eq!(team.list_statuses(|status| status.carried_writes), [0, 0]);
+    assert_eq!(team.phones[0].device.count_copies(write_id), 0);
+}
+
+#[test]
 fn a_dial_of_a_server_ends_all_traffic_at_once() {
     let mut team = Team::start(2);
     team.connect_phones(0, 1);

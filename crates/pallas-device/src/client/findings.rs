@@ -131,7 +131,8 @@ fn add_device_findings(status: &Status, waiting_write: Option<Detail>, mut findi
             first.add_detail(Detail::WaitingOnDevice { count: status.pending_writes });
         }
         if !status.has_quorum {
-            match status.pending_writes.saturating_sub(status.relay.copied_writes) {
+            // The content of a background upload has no copy.
+            match status.pending_writes.saturating_sub(status.relay.copied_writes).max(status.background_uploads) {
                 0 if status.pending_writes == 0 => {}
                 0 => first.add_detail(Detail::AllCopied),
                 count => first.add_detail(Detail::OnlyOnDevice { count }),

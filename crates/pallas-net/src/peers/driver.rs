@@ -102,33 +102,33 @@ pub async fn run_driver(
             (driver.neighbors.as_ref().map(Neighbors::get_beacon_time), driver.find_dial_time());
         let neighbor_count = driver.neighbors.as_ref().map_or(0, Neighbors::count_neighbors);
         tokio::select! {
-                   command = commands.recv() => match command {
-                       Some(command) => driver.handle_command(command),
-                       None => return driver.bound.quic.close(0_u8.into(), b""),
-                   },
-                   Some(()) = OptionFuture::from(beacon_time.map(sleep_until)) => driver.send_beacons(),
-                   Some(()) = OptionFuture::from(dial_time.map(sleep_until)) => driver.dial_neighbor(),
-                   Ok((source, packet)) = beacons.recv() => {
-                       if driver.handle_beacon(source, &packet) {
-                           (driver.dns_sd_time, driver.dns_sd) = (None, None);
-                       }
-                   }
-                   Some(received) = driver.bound.packets.recv() => {
-        driver.handle_beacon(received.source, &received.packet);
+            command = commands.recv() => match command {
+                Some(command) => driver.handle_command(command),
+                None => return driver.bound.quic.close(0_u8.into(), b""),
+            },
+            Some(()) = OptionFuture::from(beacon_time.map(sleep_until)) => driver.send_beacons(),
+            Some(()) = OptionFuture::from(dial_time.map(sleep_until)) => driver.dial_neighbor(),
+            Ok((source, packet)) = beacons.recv() => {
+                if driver.handle_beacon(source, &packet) {
+                    (driver.dns_sd_time, driver.dns_sd) = (None, None);
+                }
+            }
+            Some(received) = driver.bound.packets.recv() => {
+                driver.handle_beacon(received.source, &received.packet);
+            }
+            Some(Some(addresses)) = OptionFuture::from(driver.dns_sd.as_ref().map(Browser::resolve_node)) => {
+                driver.record_resolution(addresses);
+            }
+            Some(incoming) = driver.bound.quic.accept() => driver.accept_connection(incoming),
+            Some(Ok((id, established))) = driver.tasks.join_next() => match established {
+                Some((quic, outgoing)) => driver.run_connection(id, quic, outgoing),
+                None => driver.remove_connection(id),
+            },
+            Ok(permit) = events.reserve(), if neighbor_count != driver.reported_neighbor_count => {
+                driver.reported_neighbor_count = neighbor_count;
+                permit.send(PeerEvent::NeighborsCounted(neighbor_count));
+            }
         }
-                   Some(Some(addresses)) = OptionFuture::from(driver.dns_sd.as_ref().map(Browser::resolve_node)) => {
-                       driver.record_resolution(addresses);
-                   }
-                   Some(incoming) = driver.bound.quic.accept() => driver.accept_connection(incoming),
-                   Some(Ok((id, established))) = driver.tasks.join_next() => match established {
-                       Some((quic, outgoing)) => driver.run_connection(id, quic, outgoing),
-                       None => driver.remove_connection(id),
-                   },
-                   Ok(permit) = events.reserve(), if neighbor_count != driver.reported_neighbor_count => {
-                       driver.reported_neighbor_count = neighbor_count;
-                       permit.send(PeerEvent::NeighborsCounted(neighbor_count));
-                   }
-               }
     }
 }
 
@@ -293,6 +293,7 @@ impl Driver {
             return self.remove_connection(id);
         };
         connection.quic = Some(quic.clone());
+        self.neighbors.iter_mut().for_each(Neighbors::record_successful_handshake);
         let events = self.events.clone();
         self.tasks.spawn(async move {
             let _ = events.send(PeerEvent::Connected { id, peer: peer.into() }).await;

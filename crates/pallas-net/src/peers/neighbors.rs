@@ -20,6 +20,8 @@ const DIAL_INTERVAL_PER_NEIGHBOR: Duration = Duration::from_millis(40);
 /// On a large site a device needs few connections, so it waits longer for the first, and then dials again soon.
 const FIRST_SITE_DIAL_INTERVAL_PER_NEIGHBOR: Duration = Duration::from_millis(70);
 const SITE_DIAL_INTERVAL_PER_NEIGHBOR: Duration = Duration::from_millis(10);
+/// Each failed handshake on a large site doubles the first interval, up to this many times.
+const MAX_BACKOFF_EXPONENT: u32 = 4;
 /// The first beacons show whether the device is in a team or on a large site.
 const FIRST_DIAL_DELAY: Duration = Duration::from_millis(500);
 /// A neighbor is forgotten after this many intervals without its beacon.
@@ -88,8 +90,9 @@ pub struct Neighbors {
     beacon_timer: Timer,
     dial_timer: Timer,
     has_sent_beacon: bool,
-    /// Whether the device has dialled, and no handshake has failed since.
     has_dialed: bool,
+    /// The handshakes that have failed since the last success.
+    failed_handshake_count: u32,
 }
 
 impl Neighbors {
@@ -99,6 +102,7 @@ impl Neighbors {
             max_heard_count: 0,
             has_sent_beacon: false,
             has_dialed: false,
+            failed_handshake_count: 0,
             beacon_timer: Timer::start(now, 0.0),
             dial_timer: Timer::start(now + FIRST_DIAL_DELAY, 0.0),
         }
@@ -137,10 +141,13 @@ impl Neighbors {
         has_restarted
     }
 
+    pub fn record_successful_handshake(&mut self) {
+        self.failed_handshake_count = 0;
+    }
+
     /// Records that a handshake with `address` has failed, or that its connection has ended after `duration`.
     pub fn record_end(&mut self, now: Instant, address: SocketAddr, duration: Duration) {
-        // Handshakes that fail may be what congests the link.
-        self.has_dialed &= !duration.is_zero();
+        self.failed_handshake_count += u32::from(duration.is_zero());
         if let Some(neighbor) = self.neighbors.get_mut(&address) {
             neighbor.failure_count = if duration < STABLE_CONNECTION_DURATION { neighbor.failure_count + 1 } else { 0 };
             let delay = FIRST_RETRY_DELAY.saturating_mul(2_u32.saturating_pow(neighbor.failure_count)) / 2;
@@ -177,10 +184,11 @@ impl Neighbors {
     pub fn find_dial_time(&self, is_connected: impl Fn(SocketAddr) -> bool) -> Option<Instant> {
         let candidates = self.neighbors.iter().filter(|&(&address, _)| !is_connected(address));
         let retry_time = candidates.map(|(_, neighbor)| neighbor.retry_time).min()?;
-        let interval = match (self.is_team(), self.has_dialed) {
-            (true, _) => DIAL_INTERVAL_PER_NEIGHBOR,
-            (false, false) => FIRST_SITE_DIAL_INTERVAL_PER_NEIGHBOR,
-            (false, true) => SITE_DIAL_INTERVAL_PER_NEIGHBOR,
+        let interval = match self.failed_handshake_count {
+            _ if self.is_team() => DIAL_INTERVAL_PER_NEIGHBOR,
+            0 if self.has_dialed => SITE_DIAL_INTERVAL_PER_NEIGHBOR,
+            // Handshakes that fail may be what congests the link.
+            count => FIRST_SITE_DIAL_INTERVAL_PER_NEIGHBOR * (1 << count.min(MAX_BACKOFF_EXPONENT)),
         };
         Some(retry_time.max(self.dial_timer.get_deadline(interval * self.count_neighbors() as u32)))
     }
@@ -224,6 +232,22 @@ mod tests {
         let (max_beacon_count, neighbor_count) = run_cell(420, Duration::from_secs(60));
         assert!(max_beacon_count < 250, "{max_beacon_count} beacons in one second");
         assert_eq!(neighbor_count, 419);
+    }
+
+    #[test]
+    fn failed_handshakes_on_a_large_site_double_the_dial_interval_until_one_succeeds() {
+        let (now, address) = (Instant::now(), ([10, 0, 0, 1], 1).into());
+        let mut neighbors = Neighbors::new(now);
+        neighbors.record_beacon(now, address, BeaconFields { instance_id: 0, heard_count: 100 });
+        neighbors.select_address(now, |_| false);
+        neighbors.dial_timer.fraction = 1.0;
+        let get_delay = |neighbors: &Neighbors| (neighbors.find_dial_time(|_| false).unwrap() - now).as_secs();
+        let delays = [(); 5].map(|()| {
+            neighbors.record_end(now, ([10, 0, 0, 1], 2).into(), Duration::ZERO);
+            get_delay(&neighbors)
+        });
+        neighbors.record_successful_handshake();
+        assert_eq!((delays, get_delay(&neighbors)), ([14, 28, 56, 112, 112], 1));
     }
 
     #[test]
