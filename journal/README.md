@@ -94,6 +94,7 @@ Each file has one decision: its problem, the options with their numbers, and wha
 | [Ward lists and stock reports](reports.md) | Current |
 | [JSON Schemas](schemas.md) | Current |
 | [Cursors that name their branch](change-cursors.md) | Current |
+| [Provisional reads](provisional-reads.md) | Current |
 | [Attachments offline](offline-attachments.md) | Current |
 
 ## Recovery, keys and headquarters

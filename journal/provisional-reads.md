@@ -1,0 +1,46 @@
+# Provisional reads
+
+## Problem
+
+Without a server, each phone saw only its own pending writes: a colleague's patient was "not found", and a team's stock counts drifted apart.
+Showing a peer's writes is easy. The hard part is that custody delivers a write without its author's knowledge. A phone that has been at the site
+may then meet the author, who still calls the write pending, while its own saved state includes it. An increment would count twice, and an old `put` would hide later edits.
+
+## Whether a saved state includes a peer's write
+
+| Option | Why not |
+|---|---|
+| Drop all peers' writes at each session with a server | The author sends them again at the next meeting |
+| Write ids in frames and snapshots | A coalesced change has many, and a snapshot would need the last write of every producer that the site ever had |
+| Only the record's version against the author's last position | Two phones lose a dead server a few positions apart, so a busy counter would be undecidable for the whole outage |
+| The server announces its last relayed write | One shuttling phone makes all later writes of its team undecidable, and a successor would have to know it |
+| **Three proofs, and no guess without one** | Chosen |
+
+A write is applied if the record's version is at most a position that provably lacks the write:
+
+1. The author's own saved state lacks it (rule W4).
+2. It was accepted after the reader learned of its newest position. The reader sends the age of that position, so the two clocks need not agree.
+3. The reader names the peers' producers in its reads and follows, and each answer and frame states their last writes. That takes no further packet.
+
+The third also shows when a saved state replaces the write. Without a proof the write is counted in `uncertain_count`. That needs a record that
+changed at the site after the author left, and a write from before the reader's last visit that the reader had not seen by then.
+
+The second proof trusts that neither wall clock jumps between the two events. With such a jump, a delivered increment can count twice in a provisional value.
+
+With the mutation `TrustPendingPeerWrite`, which skips the proofs, 50 of 300 seeds of the simulator's model count a write twice. Without it none does.
+
+## Other choices
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Who sends a write | Its author, so the connection proves the name | Forwarding needs a signature over each selection of changes. At the reference site's 66 changes of cards a second, flooding them to 26 subscribers each would take about half of the cell, by calculation |
+| What an index subscription gets | The whole collection | A patch does not say which ward its record is in |
+| Order | By time, within each device's order, with a creation first | Own writes last: a peer's increment would vanish under the reader's own creation |
+| Marks | One summary for each peer | One item for each write: a team's counter has thousands |
+| Erased records | The digests of the last 1,024 erased keys | Hiding every write that knows of fewer markers would hide a team's registrations after any erasure at the site |
+
+## What remains
+
+- A write reaches only the devices that meet its author. Above 32 devices in reach, those are 3 to 8.
+- An edit of a colleague's unsaved record is a listed conflict if it reaches the server before that record.
+- Totals and attachments have no provisional form.
