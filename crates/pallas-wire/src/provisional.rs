@@ -92,3 +92,38 @@ impl PendingBatch {
         postcard::from_bytes(&decompress(&self.data, MAX_BATCH_BYTES).ok()?).ok()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use pallas_codec::entry::{Operation, ProducerId};
+
+    use super::*;
+    use crate::relay::PeerMessage;
+
+    #[test]
+    fn the_golden_messages_keep_their_meaning() {
+        let id = WriteId { producer: ProducerId([7; 12]), sequence: 2 };
+        let request = PendingRequest {
+            number: 1,
+            ranges: vec![KeyRange { collection: "a".into(), prefix: "b".into() }],
+            known_writes: vec![id],
+            branch: 3,
+            position: WritePosition(4),
+            position_age_ms: 5,
+        };
+        let changes = vec![Change::new(RecordKey { collection: "a".into(), id: "b".into() }, Operation::Put, "{}")];
+        let write = PendingWrite {
+            id,
+            time_ms: 1,
+            unsaved_position: WritePosition(4),
+            known_marker: WritePosition(3),
+            changes,
+        };
+
+        let message = PeerMessage::Provisional(ProvisionalMessage::Request(request));
+        let batch_data = decompress(&PendingBatch::encode(1, &[write]).data, MAX_BATCH_BYTES).unwrap();
+
+        assert_eq!(hex::encode(message.encode()), "0103000101016101620107070707070707070707070702030405");
+        assert_eq!(hex::encode(batch_data), "0107070707070707070707070702020403010161016200027b7d0000");
+    }
+}

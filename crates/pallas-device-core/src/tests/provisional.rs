@@ -4,8 +4,8 @@ use pallas_codec::entry::{Operation, WritePosition};
 use pallas_codec::signing::SigningKey;
 use pallas_wire::collection::INDEX_COLLECTION;
 use pallas_wire::erasure::{ErasureMarker, ErasureReason};
-use pallas_wire::identity::{Access, Collections, Peer, Role};
-use pallas_wire::ids::ConnectionId;
+use pallas_wire::identity::{Access, Collections, Peer, Revocation, RevocationList, Role, Site, SiteId};
+use pallas_wire::ids::{ConnectionId, Epoch};
 use pallas_wire::index::IndexCondition;
 use pallas_wire::query::{Query, Selection, SortOrder};
 use pallas_wire::write::Change;
@@ -291,6 +291,27 @@ fn an_erasure_purges_the_writes_to_its_record_and_keeps_them_out() {
 
     assert_eq!((team.read_record(1, "ana"), team.count_rows(1)), (Value::Null, 1));
     assert_eq!(team.read_record(1, "bo"), json!({"name": "Bo"}));
+}
+
+#[test]
+fn the_revocation_of_their_author_or_reader_and_a_forced_recovery_purge_the_writes() {
+    let mut team = Team::create(3, &[]);
+    (0..3).for_each(|index| team.submit_write(index, &index.to_string(), Operation::Put, json!({})));
+    team.exchange_writes();
+    let fleet_key = SigningKey::from_seed(&[9; 32]);
+    let site = Site { fleet_key: fleet_key.public_key(), id: SiteId([1; 16]), name: "north".into() };
+    let mut revocations = RevocationList::default();
+    revocations.insert(Revocation::sign(&site, team.peers[0].key, None, &fleet_key));
+
+    for device in &mut team.devices[..2] {
+        device.client.check_revocations(&mut device.storage, &revocations).unwrap();
+        device.take_requests();
+    }
+    let Fixture { client, storage, .. } = &mut team.devices[2];
+    client.replace_session(storage, Some(Epoch { generation: 1, number: 1 })).unwrap();
+
+    assert_eq!([0, 1, 2].map(|index| team.count_rows(index)), [0, 1, 0]);
+    assert_eq!(["0", "2"].map(|id| team.read_record(1, id)), [Value::Null, json!({})]);
 }
 
 #[test]
