@@ -38,8 +38,8 @@ const CATCH_UP_AIRTIME_MULTIPLE: u32 = 10;
 /// A frame that is unanswered for this long no longer counts as on the link. It was lost, or its device sleeps or has left.
 const RECEIPT_TIMEOUT: Duration = Duration::from_millis(200);
 /// The limit on the frames in flight, for each cell. A queue delays their receipts, and so slows them within a round trip,
-/// long before the link's shares react.
-const MAX_UNANSWERED_AIRTIME: Duration = Duration::from_millis(20);
+/// long before the link's shares react. A receipt also waits for the device's storage, so less would leave the link idle.
+const MAX_UNANSWERED_AIRTIME: Duration = Duration::from_millis(40);
 const MAX_TASKS_PER_JOB: usize = 32;
 const MIN_JOB_INTERVAL: Duration = Duration::from_millis(2);
 
