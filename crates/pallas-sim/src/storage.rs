@@ -160,12 +160,18 @@ impl SimulatedStorage {
     }
 
     pub fn has_fragment(&self, id: FragmentId) -> bool {
-        self.read_fragment(id).is_some()
+        self.read_chunk(id, 0).is_some()
     }
 
-    /// Returns `None` unless the fragment's stamp and data are intact. No simulated fragment has a second chunk.
+    /// Returns the leading intact chunks, or `None` if there is none.
     pub fn read_fragment(&self, id: FragmentId) -> Option<Bytes> {
-        let chunk_key = [&id.stripe.0[..], &[id.data_count, id.index, 0, 0, 0, 0]].concat();
+        let chunks = Vec::from_iter((0..).map_while(|chunk_index| self.read_chunk(id, chunk_index)));
+        (!chunks.is_empty()).then(|| chunks.concat().into())
+    }
+
+    /// Returns `None` unless the fragment's stamp and the chunk are intact.
+    fn read_chunk(&self, id: FragmentId, chunk_index: u32) -> Option<Bytes> {
+        let chunk_key = [&id.stripe.0[..], &[id.data_count, id.index], &chunk_index.to_be_bytes()].concat();
         self.get(Table::FragmentStamps, &chunk_key[..chunk_key.len() - 4]).ok()??;
         self.get(Table::Fragments, &chunk_key).ok()?
     }

@@ -260,9 +260,12 @@ impl Layer for Segment {
     fn scan_changes(&self, feed: Feed, filter: &ChangeFilter, start: WritePosition) -> Rows<'_, LogEntry> {
         let blocks = self.select_blocks(filter).into_iter().filter(|block| start <= *block.summary.positions.end());
         let sources = blocks.map(|block| -> Rows<'_, _> {
-            Box::new(block.scan_pointers(feed, start).map_ok(move |pointer| (pointer, block)))
+            match filter.collection.as_deref().map_or(Ok(true), |collection| block.may_contain_collection(collection)) {
+                Ok(true) => Box::new(block.scan_pointers(feed, start).map_ok(move |pointer| (pointer, block))),
+                result => Box::new(result.err().map(Err).into_iter()),
+            }
         });
-        let pointers = merge_rows(sources, |(left, _), (right, _)| left.position < right.position);
+        let pointers = merge_rows(sources.collect_vec(), |(left, _), (right, _)| left.position < right.position);
         let filter = filter.clone();
         let read_entry = move |(pointer, block): (_, &Block)| {
             let entry = block.read_entry(pointer)?;

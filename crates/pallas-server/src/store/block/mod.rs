@@ -325,6 +325,15 @@ impl Block {
         })
     }
 
+    /// Reads one section of a remote block, which can spare a scan of changes its whole stripe.
+    pub fn may_contain_collection(&self, collection: &str) -> Result<bool> {
+        if self.get_remote_reader().is_none() {
+            return Ok(true);
+        }
+        let start = (RecordKey { collection: collection.into(), id: String::new() }, WritePosition(0));
+        Ok(self.scan_forward(start).next().transpose()?.is_some_and(|entry| entry.key.collection == collection))
+    }
+
     pub fn read_entry(&self, pointer: EntryPointer) -> Result<LogEntry> {
         let (file, tables) = self.get_local_tables()?;
         let page = tables.entries.load_page(file, pointer.page_index as usize)?;

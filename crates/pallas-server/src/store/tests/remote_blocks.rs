@@ -7,7 +7,7 @@ use itertools::Itertools;
 use pallas_codec::entry::{Operation, WritePosition};
 use pallas_codec::hash::Hash;
 use pallas_server_core::archive::{StripeRange, Urgency};
-use pallas_wire::collection::INDEX_COLLECTION;
+use pallas_wire::collection::{INDEX_COLLECTION, SCHEMA_COLLECTION};
 use pallas_wire::index::IndexCondition;
 use pallas_wire::query::{ChangeFilter, Query, QueryError, Selection, SortOrder};
 use pallas_wire::snapshot::SnapshotQuery;
@@ -367,4 +367,16 @@ fn merges_by_key_range_add_the_outlines_and_later_indexes_and_each_step_can_be_s
     assert!(step_counts.iter().all(|&count| count > 1), "{step_counts:?}");
     fixture.restore_on_demand(|_| true);
     assert_indexes_match_model(&fixture);
+}
+
+#[test]
+fn the_changes_of_a_collection_without_entries_need_no_whole_stripe() {
+    let mut fixture = create_outlined_fixture(11);
+    fixture.restore_on_demand(|_| true);
+    let filter = ChangeFilter { collection: Some(SCHEMA_COLLECTION.into()), ..ChangeFilter::default() };
+    let query = Query::Changes { filter, after: WritePosition(0), limit: 10 };
+
+    fixture.run_with_misses(|| fixture.store.run_query(&query, &[]));
+
+    assert!(fixture.list_outlined_stripes().iter().all(|(content, _)| !fixture.store.has_stripe(content.hash)));
 }

@@ -113,7 +113,9 @@ impl SavedLog for PartialLog<'_> {
         match &request.query {
             Query::Get { key } | Query::History { key, .. } => self.fetch_entries(|entry| entry.key == *key)?,
             Query::List { collection, .. } => self.fetch_entries(|entry| entry.key.collection == *collection)?,
-            Query::Changes { after, .. } => self.fetch_blocks(|entry| entry.position > *after)?,
+            Query::Changes { filter, after, .. } => {
+                self.fetch_blocks(|entry| entry.position > *after && filter.matches_key(&entry.key))?
+            }
             _ => self.fetch_entries(|_| true)?,
         }
         self.workspace.log.answer_read(request, access).map_err(|_| LogError::UnexpectedPosition)
