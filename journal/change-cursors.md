@@ -25,3 +25,9 @@ What remains: a plain position from the old branch is accepted if a list on the 
 or if it comes from another device. Cursors have neither gap. Both are known issues, and skipped a change on real processes. In the first, the
 request equals a valid one. Accepting only the positions shown since the start would reduce the second to the first, but would refuse
 every stored position after each restart, for the rest of the site's life.
+
+No rule on the number alone can end them. A zombie or a lost device may have shown any position after the fork, so every one is ambiguous for good, and
+refusing those would stop an app of 0.4 from following changes again. Only positions that a new branch never reuses would do, and neither way is built:
+
+- **A gap in the log** at each order. The record store, seals, salvage, the follower and the import of a history all take a gap for a loss.
+- **An offset for each branch in the device's API.** Apps compare positions with versions and receipts, so all of those would need it, and would then differ from exports, the follower and devices of 0.4.

@@ -63,7 +63,7 @@ The limit on the airtime in flight, with 420 subscribers to all, in one run each
 |---|--:|--:|
 | 80 ms | 562, and 1,148 on an earlier build | 2.9 |
 | 80 ms, with each byte charged 1.4 times to its class | 269 | 2.9 |
-| 20 ms (chosen) | 279 | 3.1 |
+| 20 ms | 279 | 3.1 |
 | 14 ms | 217 | 2.8 |
 
 After an outage of 60 s with 1 MB of history, the site with 420 subscribers to a sixteenth was ready after 7.6 s, against 8.1 s
@@ -81,6 +81,31 @@ without them. The drain took 10.9 s instead of 9.0, and 95% had all of it 16 s a
 
 The targets were 500 ms, 5 s and 200 bytes. In `apps.toml` the spare served after 19.9 s and was ready after 22.6 s. 95% of the subscriptions were
 current 37 s later, against a target of 30 s: the drain of 19.9 s leaves frames their minimum share, and about 35 MB then wait.
+
+### What the virtual site hid
+
+There a device stores a frame in no time. On real processes its receipt also waits for the storage thread, so 20 ms in flight, or six frames, left the link idle.
+These are single runs of 50 s on 8 cores each, four at a time on a quiet machine, at `--scale 0.01`. The 150 subscribers then get 12,000 changes a second, half as many again as at 0.2.
+The second column is the queue at which the spare share falls.
+
+| In flight | Queue | 150: saved p99, ms | Lag p50, p99, s | Link, Mbit/s | 420: saved p99, ms |
+|---|---|--:|--:|--:|--:|
+| 20 ms | 30 ms | 522 | 25, 49: it never catches up | 15 to 20 | 805, at scale 0.02 on another machine |
+| 80 ms | 30 ms | 661 | 8.3, 22 | 18 to 26 | |
+| 80 ms | 42 ms | 691 | 4.3, 13 | 23 | |
+| 45 ms | 55 ms | 697 | 3.2, 12 | 22 to 25 | 773 |
+| 80 ms | 55 ms | 711 | 2.3, 9.0 | 22 to 24 | 847 |
+| 200 ms | 55 ms | 895 | 1.3, 5.4 | 24 to 27 | |
+
+No setting meets both 5 s and 700 ms: each further share of the link costs requests their time in the access point's queue. Saving goes first, so the choice is 40 ms in flight, and
+30 ms at this load. That pair lies between the first two rows, and was not run here. Fewer bytes a change, or less airtime for requests, would move the curve.
+
+`apps.toml` misses its 500 ms without any subscription too: 453 to 541 ms on three seeds, against 328 ms without photos and searches. With subscriptions it took 477 to 784 ms on four.
+A download of a photo is an ordinary read, whose chunks of 256 KiB take no turn. Sending them as a snapshot is the next step.
+
+After its rebuild, the drain alone took 17 to 49 s, in which frames have their minimum share, and 95% were current 37 to 104 s after ready. In the slowest run, whose host
+stalled, the link was 81 to 89% busy throughout, and carried 242 MB down. The missed changes are about 35 MB of that, beside reads, the backlog's seals and its photos.
+At scale 0.01, 80 ms in flight and a queue of 55 ms shortened the time from 75 to 58 s, and raised the p99 from 788 to 959 ms.
 
 ## Broadcast
 

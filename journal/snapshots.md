@@ -27,7 +27,7 @@ space stays where it is. Dropping the download instead would have repeated up to
   of space lowers the next limit by a tenth.
 - **A catch-up** scans the keys of the layers after its position, in id order. Skipping each entry that has a later one would keep the order of the log, but
   read all of it. Up to 100,000 positions behind, pushed frames do that work, with deltas.
-- **Fairness.** Snapshots alternate page by page on the threads, and part by part on the link. A new one goes first, and one measurement ends before the next continues.
+- **Fairness.** A new snapshot goes first, and one measurement ends before the next continues. Then the least remainder gets the next page. Parts alternate on the link.
 - **The first parts.** The link grants 10 kB to a device that it has not measured, and only uploads measure it. A part therefore doubles with each receipt.
 
 ## Results
@@ -43,15 +43,51 @@ space stays where it is. Dropping the download instead would have repeated up to
 
 On another quiet machine with 8 cores, one further seed took 5.2 s, and 208 s for the 300 loads.
 
-**The single load misses its time on three of four seeds.** In a trace of the one with 6.8 s on a shared machine, the size took 1.2 s, and the first page 0.8 s more, with cold plans.
-From then on pages waited, and turns of 20 ms left every 100 ms. Turns of half and of twice that size took the same total, 9.0 and 8.8 s against 8.8 s.
-So the share that the link leaves to the class is the likely limit, and it follows the estimated queue. At the link's rate, the 6.6 MB would take 1.1 s.
+## Many loads at once
 
-**The 300 loads** left the link idle for their first 35 s, because all were measured before any page was read. It then carried 32 Mbit/s. Measurements and
-pages now alternate. That should save most of the 35 s, and has not been measured on a quiet machine.
+Each load was read twice and encoded by itself: 200 to 250 µs a card, or 600 CPU seconds for 300 loads on four cores. Pages also went round robin, so all
+loads ended together. On a slower machine that gave the collapse: the link carried 0.7 MB/s, and after 230 s every load was partly done and none finished.
+
+| Option | Why not |
+|---|---|
+| A cache of encoded pages | A page must follow the request's round and have the reader's last writes (rule W4). A page of 2,048 cards also changes about once a second |
+| A cached block, with the changed records beside it | Another format, and pages would have to end where the cached ones do |
+| **Snapshots that wait for the same page share its jobs** | Chosen. It changes no message and no rule, and the groups grow with the overload |
+
+A page goes to at most 16 devices of one role. In `many-loads.toml`, 49 of 85 pages had 16 after two minutes. A slower device is left behind with a reader of its own.
+
+| Build | Machine | Median, s | Last, s | Link, Mbit/s |
+|---|---|--:|--:|--:|
+| Round robin, three seeds | Idle, 8 cores | 198, 203, over 230 | 208, 214, over 230 | |
+| Measurements and pages alternate | The same | 162 | 71 of 300 unfinished after 230 | |
+| Shared pages, least remainder first | The same | 115 | 200 | 28 to 34 |
+| Before that change | Shared, at a load of 100 | Over 230 | 174 unfinished | 5 to 28 |
+| After it | The same | 113 | 217 | 25 to 34 |
+
+The two changes were not measured apart. **The 180 s are missed because of the link.** The 200 requests a second take 35 to 38% of the airtime, and the loads
+about 540 MB. With the spare share's limit at 50 ms, one run used 84 to 92% of the airtime, had a median of 123 s, and had not finished after 180 s.
+Pages of 8 MiB would save 7% of the bytes, for twice the memory on a phone. Beyond that, only a broadcast of the shared pages helps.
+
+The lab loaded 24 devices at a time before its live phase, which shared almost nothing, and now loads 128. With all 420 subscribing to all patients, it needs `--scale 0.02`:
+at 0.2 their caches take 34 GB.
+
+## A single load
+
+37,000 cards took 5.2 to 10.6 s on idle machines, and 5.3 s with shared pages. In a trace of 9.6 s on a shared machine, the size took 0.9 s, and the first page 0.9 s more.
+Then pages waited, and parts of 20 ms left every 100 to 150 ms, on a link that was 60% idle. At the link's rate, the 6.6 MB would take 1.1 s.
+
+A round that follows a part waits for it and for its own fragments, which exceeded the 30 ms at which the [spare share](link-classes.md) falls. Single runs on 8 cores, beside other labs:
+
+| That limit | Seed 1, s | Seed 2, s |
+|---|--:|--:|
+| 30 ms | 6.0, 6.3 | 9.0 |
+| 50 ms | 4.4 | 7.2 |
+| 80 ms | 6.1 | 6.5 |
+
+The runs scatter by over a second, and none meets 5 s on both seeds. Parts of 8 ms were slower. The next step is to encode the first pages during the measurement, which would save up to 0.9 s.
 
 ## What remains
 
-- Devices with the same selection each get their own encoding, which is two thirds of the server's work.
+- The device compares each slice with all its packs, so a load is quadratic in the number of records: 12 minutes for 2 million small ones.
 - A catch-up of an index subscription from before the last full merge scans the keys of its whole collection.
 - A device that returns through a server of 0.4 still polls.
