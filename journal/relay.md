@@ -35,6 +35,17 @@ The two changes were not measured apart, but their causes differ:
 - An equal share of 420 is 3 writes a second, and the busiest devices make more. Each now gets a fortieth, and waits longer after a slow answer.
 - Devices notice the death over 10 s. A latecomer heard 5 beacons before its first dial, took the site for a team, and dialled everybody.
 
+With `link.hidden_groups=3`, the handshakes collided and filled the cell until the spare came, and no write got a copy. Now each
+failed handshake doubles a device's dial interval. The cell is full for 25 s, and then at 30%.
+
+## Cost to a rebuild
+
+Full size, on idle machines, one run each, with and without `--set no_relay=true`. The spare starts 60 s after the death.
+
+| Scenario | Ready | Without | Drain | Without |
+|---|--:|--:|--:|--:|
+| Three hidden groups | 90.2 s | 90.3 s | 49.3 s | 47.9 s |
+
 A team of eight on loopback had all 1,600 writes on every phone about 1 s after the last write. One phone delivered them within 0.6 s of its start.
 
 ## Not done

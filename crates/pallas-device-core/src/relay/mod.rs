@@ -121,11 +121,13 @@ impl Device {
     }
 
     /// Returns how many other devices have said that they store the pending write `write_id`, and each one before it.
+    /// It is 0 for the placeholder of a background upload, whose content no other device has.
     pub fn count_copies(&self, write_id: WriteId) -> u32 {
         let outbox = self.client.get_outbox();
         let index = outbox.producers.find_index(write_id).filter(|index| outbox.pending_indexes().contains(index));
         self.relay
             .as_ref()
+            .filter(|_| !self.client.background.has_placeholder(write_id))
             .zip(index)
             .map_or(0, |(relay, index)| relay.author.count_copies(&relay.peers, outbox, index))
     }
@@ -283,8 +285,7 @@ impl Relay {
 
     fn report_stored_ranges(&mut self, connection: ConnectionId) {
         let Some(key) = self.peers.find_open(connection).map(|peer| peer.key) else { return };
-        let ranges = self.copies.iter_ranges(|author| author == key).collect();
-        self.peers.send_message(connection, PeerMessage::Custody(CustodyMessage::Stored(ranges)));
+        self.peers.send_message(connection, self.copies.create_report(key));
     }
 
     /// Stores `copies` up to the first that does not fit. One that is not authentic closes `connection`.

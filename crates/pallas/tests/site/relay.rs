@@ -150,6 +150,22 @@ fn a_phone_of_another_team_delivers_the_records_and_the_photo_of_a_phone_that_it
 }
 
 #[test]
+fn a_background_upload_is_not_reported_as_copied() {
+    let (mut site, _primary, _devices) = Site::start(SITE_DEVICE_COUNT);
+    let mut phones = enrol_team(&mut site, ["author", "colleague"].map(String::from));
+    start_team_in_field(&mut site, &mut phones);
+    let author = &phones[0];
+    author.node.enqueue_write("PUT", "patients/ana", &json!({"name": "Ana"}));
+    let request = author.node.build_request("PUT", "/v1/records/patients/ana/attachments/photo?background=true");
+    let upload: Value = request.body(vec![7; 100_000]).send().unwrap().json().unwrap();
+
+    author.wait_for_copy_count(&author.register_people(1)[0], 1);
+
+    author.wait_for_copy_count(upload["write_id"].as_str().unwrap(), 0);
+    author.node.wait_for_page_text("No other device has a copy of 1 change.");
+}
+
+#[test]
 fn devices_connect_to_each_other_only_while_their_server_is_dead() {
     let mut site = Site::create();
     let mut primary = site.create_server("primary", "--seal-interval 1s");
