@@ -21,6 +21,10 @@ const MIN_LONG_PACKET_BYTES: usize = 400;
 const SHORT_PACKET_BYTES: usize = 100;
 /// A device gets a probe once the delays of this many long packets in a row contradict its report.
 const MAX_CONTRADICTION_COUNT: u32 = 6;
+/// The packet of a slot has waited for no other station, so it counts as this many.
+const SLOT_PACKET_WEIGHT: u32 = 3;
+/// A phone that dozes gets its packets at the next beacon, all at once. So a short one precedes a probe by this time.
+const WAKE_UP_TIME: Duration = Duration::from_millis(130);
 /// The time between two probes of a device, which grows by the factor with each one.
 const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(300);
@@ -40,11 +44,13 @@ const PROBE_BYTES: u64 = 1_500 * PROBE_PACKET_COUNT as u64;
 pub struct RateMeter {
     /// For each aggregate frame of the current probe: its arrival, and the indexes of its first and last packet.
     frames: Vec<(Instant, u8, u8)>,
+    was_fast: bool,
 }
 
 impl RateMeter {
     /// Returns the device's cost after the last packet of a conclusive probe. That of a fast device is [`ByteCost::MIN`].
-    pub fn record_packet(&mut self, now: Instant, index: u8, byte_count: usize) -> Option<ByteCost> {
+    /// A process that has paused reads all packets at once, so a device that `is_slow` needs two fast probes in a row.
+    pub fn record_packet(&mut self, now: Instant, index: u8, byte_count: usize, is_slow: bool) -> Option<ByteCost> {
         match self.frames.last_mut() {
             Some((_, _, last)) if *last >= index => self.frames = vec![(now, index, index)],
             Some((time, _, last)) if now - *time <= MAX_AGGREGATE_SPREAD => (*time, *last) = (now, index),
@@ -59,8 +65,10 @@ impl RateMeter {
             ByteCost::from_transfer(u64::from(last - previous) * byte_count as u64, end - start)
         }));
         let has_long_frame = frames.iter().any(|&(_, first, last)| last - first + 1 >= MIN_FAST_AGGREGATE_COUNT);
-        if has_long_frame || costs.iter().any(|cost| !cost.is_slow()) {
-            Some(ByteCost::MIN)
+        let is_fast = has_long_frame || costs.iter().any(|cost| !cost.is_slow());
+        let was_fast = std::mem::replace(&mut self.was_fast, is_fast);
+        if is_fast {
+            (was_fast || !is_slow).then_some(ByteCost::MIN)
         } else {
             costs.iter().min().copied().filter(|_| costs.len() >= MIN_SLOW_GAP_COUNT)
         }
@@ -110,6 +118,12 @@ impl RateSurvey {
     }
 }
 
+#[derive(Debug, PartialEq, Eq)]
+pub enum ProbeStep {
+    WakeUp,
+    Probe,
+}
+
 /// The server's side of one connection.
 pub struct DeviceRate {
     /// The last report.
@@ -120,6 +134,7 @@ pub struct DeviceRate {
     probe_interval: Duration,
     /// When the next probe leaves, once it is needed.
     pub next_probe_time: Option<Instant>,
+    is_awake: bool,
     contradiction_count: u32,
 }
 
@@ -130,16 +145,19 @@ impl DeviceRate {
             last_probe_time: now,
             probe_interval: Duration::ZERO,
             next_probe_time: None,
+            is_awake: false,
             contradiction_count: 0,
         }
     }
 
     /// Records a packet of `byte_count` bytes that has taken `delay` longer than the quickest recent one.
-    pub fn record_delay(&mut self, byte_count: usize, delay: Duration) {
+    pub fn record_delay(&mut self, byte_count: usize, delay: Duration, has_slot: bool) {
         if byte_count >= MIN_LONG_PACKET_BYTES {
             let is_late = ByteCost::from_transfer((byte_count - SHORT_PACKET_BYTES) as u64, delay).is_slow();
             let is_contradiction = is_late != self.cost.is_some_and(ByteCost::is_slow);
-            self.contradiction_count = if is_contradiction { self.contradiction_count + 1 } else { 0 };
+            let weight = if has_slot { SLOT_PACKET_WEIGHT } else { 1 };
+            self.contradiction_count =
+                if is_contradiction { self.contradiction_count.saturating_add(weight) } else { 0 };
         }
     }
 
@@ -162,14 +180,16 @@ impl DeviceRate {
         self.next_probe_time.get_or_insert_with(|| survey.allocate_probe_time(now, cell_count));
     }
 
-    /// Returns whether a probe must leave `now`.
-    pub fn take_due_probe(&mut self, now: Instant) -> bool {
-        let is_due = self.next_probe_time.take_if(|time| *time <= now).is_some();
-        if is_due {
-            let interval = (self.probe_interval * INTERVAL_GROWTH_FACTOR).clamp(MIN_PROBE_INTERVAL, MAX_PROBE_INTERVAL);
-            (self.last_probe_time, self.probe_interval, self.contradiction_count) = (now, interval, 0);
+    /// Returns what must leave `now`.
+    pub fn take_due_step(&mut self, now: Instant) -> Option<ProbeStep> {
+        self.next_probe_time.take_if(|time| *time <= now)?;
+        if !std::mem::take(&mut self.is_awake) {
+            (self.next_probe_time, self.is_awake) = (Some(now + WAKE_UP_TIME), true);
+            return Some(ProbeStep::WakeUp);
         }
-        is_due
+        let interval = (self.probe_interval * INTERVAL_GROWTH_FACTOR).clamp(MIN_PROBE_INTERVAL, MAX_PROBE_INTERVAL);
+        (self.last_probe_time, self.probe_interval, self.contradiction_count) = (now, interval, 0);
+        Some(ProbeStep::Probe)
     }
 }
 
@@ -183,7 +203,7 @@ mod tests {
     fn measure_cost(arrivals: &[(u8, u64)]) -> Option<ByteCost> {
         let (mut meter, start) = (RateMeter::default(), Instant::now());
         let record_packet =
-            |&(index, micros)| meter.record_packet(start + Duration::from_micros(micros), index, PACKET_BYTES);
+            |&(index, micros)| meter.record_packet(start + Duration::from_micros(micros), index, PACKET_BYTES, false);
         arrivals.iter().map(record_packet).last()?
     }
 
@@ -196,17 +216,27 @@ mod tests {
     }
 
     #[test]
+    fn a_slow_device_needs_two_fast_probes_in_a_row() {
+        let (mut meter, now) = (RateMeter::default(), Instant::now());
+        let costs = [(); 2].map(|()| {
+            (0..PROBE_PACKET_COUNT).filter_map(|index| meter.record_packet(now, index, PACKET_BYTES, true)).last()
+        });
+        assert_eq!(costs, [None, Some(ByteCost::MIN)]);
+    }
+
+    #[test]
     fn late_long_packets_cause_probes_and_several_slowdowns_a_survey() {
         let (mut survey, now) = (RateSurvey::default(), Instant::now());
         let announcements = [(); MIN_SLOWDOWN_COUNT as usize].map(|()| {
             let mut rate = DeviceRate::new(now);
             let packet_count = (1..100).find(|_| {
-                rate.record_delay(600, Duration::from_millis(2));
+                rate.record_delay(600, Duration::from_millis(2), false);
                 rate.record_report(now, Some(ByteCost::MIN), &mut survey)
             });
             assert_eq!(packet_count, Some(MAX_CONTRADICTION_COUNT + 1));
             rate.schedule_probe(now, &mut survey, 1);
-            assert!(rate.take_due_probe(now + MIN_PROBE_INTERVAL));
+            let steps = [1, 1, 2].map(|multiple| rate.take_due_step(now + MIN_PROBE_INTERVAL * multiple));
+            assert_eq!(steps, [Some(ProbeStep::WakeUp), None, Some(ProbeStep::Probe)]);
             assert!(!rate.record_report(now, Some(4_000.into()), &mut survey));
             survey.take_announcement()
         });

@@ -264,8 +264,9 @@ impl Exchange {
         if let Access::Contended(fraction) | Access::SlotStart(fraction) = departure.access {
             let timestamp = Duration::from_millis(sent_ms.into()) + Duration::from_millis(fraction.into()) / 256;
             let delay = self.peer_clock.record_arrival(now, timestamp);
-            self.rate.record_delay(byte_count, delay.total);
-            if matches!(departure.access, Access::Contended(_)) {
+            let has_slot = matches!(departure.access, Access::SlotStart(_));
+            self.rate.record_delay(byte_count, delay.total, has_slot);
+            if !has_slot {
                 self.link.socket.link_state.lock().record_packet(self.queue.get_cell(), delay, lost_count);
             }
         }

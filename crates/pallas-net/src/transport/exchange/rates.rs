@@ -5,7 +5,7 @@ use tokio::time::Instant;
 
 use super::{Exchange, ExchangeFailure};
 use crate::transport::gate::{Access, Departure};
-use crate::transport::rate_probe::PROBE_PACKET_COUNT;
+use crate::transport::rate_probe::{PROBE_PACKET_COUNT, ProbeStep};
 
 impl Exchange {
     pub(super) fn create_departure(&self, access: Access) -> Departure {
@@ -17,11 +17,12 @@ impl Exchange {
         if !self.queue.is_gated {
             return;
         }
-        let result = self.rate_meter.record_packet(now, index, byte_count);
         let mut link_state = self.link.socket.link_state.lock();
+        let was_slow = link_state.own_cost.is_some_and(ByteCost::is_slow);
+        let result = self.rate_meter.record_packet(now, index, byte_count, was_slow);
         link_state.is_own_cost_outdated = result.is_none();
         let Some(cost) = result else { return };
-        let was_slow = link_state.own_cost.replace(cost).is_some_and(ByteCost::is_slow);
+        link_state.own_cost = result;
         drop(link_state);
         self.queue.gate.lock().cost = result;
         // The server must know even an idle device's rate, because it stores fragments there.
@@ -47,13 +48,14 @@ impl Exchange {
         if self.queue.take_probe_request() && self.sends_advice {
             self.schedule_rate_probe(now);
         }
-        if self.rate.take_due_probe(now) {
-            for index in 0..PROBE_PACKET_COUNT {
+        match self.rate.take_due_step(now) {
+            Some(ProbeStep::WakeUp) => self.send_advice(now, None),
+            Some(ProbeStep::Probe) => (0..PROBE_PACKET_COUNT).try_for_each(|index| {
                 let result = self.link.send_rate_probe(index);
-                self.count_packet(result)?;
-            }
+                self.count_packet(result)
+            }),
+            None => Ok(()),
         }
-        Ok(())
     }
 
     /// Among hidden stations, collisions and slots distort the spacing of a burst, so the device's report overrules it.

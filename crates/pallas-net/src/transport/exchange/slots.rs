@@ -13,7 +13,9 @@ use crate::transport::gate::{Access, GatePacket};
 use crate::transport::slot::{SlotAdvice, SlotRequest};
 use crate::transport::slot_calendar::{MAX_SLOT_DELAY, SlotDemand};
 
-const MAX_SLOT_AIRTIME: Duration = Duration::from_millis(24);
+/// The slot of a slow device may be longer, because its frames are, and the busiest one needs five packets in each.
+const MAX_FAST_SLOT_AIRTIME: Duration = Duration::from_millis(24);
+const MAX_SLOW_SLOT_AIRTIME: Duration = Duration::from_millis(54);
 /// A device of unknown cost gets one full packet.
 const MAX_PACKET_BYTES: usize = 1_500;
 /// An unmeasured device may take twice the airtime that it assumes, which the least guard covers up to this value.
@@ -29,6 +31,10 @@ const BURST_OVERHEAD_FACTOR: f64 = 1.2;
 const MIN_PARITY_AIRTIME: Duration = Duration::from_micros(700);
 /// Messages shrink to about this fraction of their size.
 const COMPRESSION_DIVISOR: usize = 3;
+
+fn get_max_slot_airtime(cost: Option<ByteCost>) -> Duration {
+    if cost.is_some_and(ByteCost::is_slow) { MAX_SLOW_SLOT_AIRTIME } else { MAX_FAST_SLOT_AIRTIME }
+}
 
 fn estimate_channel_bytes(packet: &Packet) -> usize {
     OVERHEAD_BYTES + packet.estimate_bytes()
@@ -75,7 +81,8 @@ impl Exchange {
     fn sum_airtime(&self, sizes: impl Iterator<Item = usize>) -> Duration {
         let gate = self.queue.gate.lock();
         let packet_airtime = gate.estimate_airtime(MAX_PACKET_BYTES);
-        let max_airtime = if gate.cost.is_some() { MAX_SLOT_AIRTIME.max(packet_airtime) } else { packet_airtime };
+        let max_airtime =
+            if gate.cost.is_some() { get_max_slot_airtime(gate.cost).max(packet_airtime) } else { packet_airtime };
         let sums = sizes.scan(Duration::ZERO, |sum, size| {
             *sum += gate.estimate_airtime(size);
             Some(*sum)
@@ -186,7 +193,7 @@ impl Exchange {
         let earliest_time = now + self.queue.min_round_trip.lock().get_minimum().unwrap_or_default() + GRANT_LEAD;
         if self.granted_slot.is_none_or(|(start, _)| start < earliest_time) {
             let demand = SlotDemand {
-                airtime: airtime.min(MAX_SLOT_AIRTIME),
+                airtime: airtime.min(get_max_slot_airtime(self.rate.cost)),
                 is_slow: self.rate.cost.map_or(airtime > MAX_UNGUARDED_AIRTIME, ByteCost::is_slow),
                 is_urgent: self.session.channel.has_pending_messages(),
                 max_delay: MAX_SLOT_DELAY,
