@@ -31,7 +31,6 @@ these by reading or saw them once, and none has a test.
 - If a site is too full for the origins of a restored tail, and its server dies after the first seal, that tail keeps its wrong outcomes.
 - When a rebuild frees an older copy on a full disk, `has_safe_margin` trusts holders whose fragments of records have silent damage.
 - A drill passes on a deposed server with nothing sealed. A former primary's export may include discarded batches.
-- The camp under `records` did not settle, and in one seed none of 300 first loads finished ([where-the-time-goes.md](where-the-time-goes.md#the-camp)).
 - With `--erasures`, the simulator's seed 2285 once failed rule A2. That check now lets any holder's fragment go down to k + f, and the check of erased chunks accepts an erasure of any record. Both are weaker than their reasons need.
 - The simulator judges uploads less strictly than records. `checks/history.rs` skips the checks of duplicates, of false losses and of rule I4 for all writes of attachments, although only the server's own need that. It checks rules A1 and A4 only before a forced recovery, and accepts a cancelled write's original without a crash. `checks/erasure.rs` takes the product's `ErasureIndex` as its oracle for attachments.
 - After many revocations, a write and its seal cost seven voters 43 kB instead of 18 kB in one of three runs, on a loaded machine.

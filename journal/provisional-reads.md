@@ -39,8 +39,26 @@ With the mutation `TrustPendingPeerWrite`, which skips the proofs, 50 of 300 see
 | Marks | One summary for each peer | One item for each write: a team's counter has thousands |
 | Erased records | The digests of the last 1,024 erased keys | Hiding every write that knows of fewer markers would hide a team's registrations after any erasure at the site |
 
+## Results
+
+`experiments/provisional-reads/team.py`, one run of a release build on a shared machine. The devices use loopback, so only their own pace limits the link.
+
+| Case | Result | Target |
+|---|---|---|
+| 8 phones register 200 people each in 2.7 s, with 2 kB of random text | All see all 1,600 after 6.9 s more | 10 s |
+| 30 tablets, the server dead: one edit is seen by all | 2.3 s for the first, while they connect, and then 0.9 s | 5 s |
+| A list and a search of 20 records among those 1,600 | 17 and 8 ms | |
+
+Both delays are the pace: all neighbors together send 2 MB and 1,000 batches a second.
+
+## A wrong guess
+
+The time of the newest position was first stored only when a session ended. A phone that was killed at the site then knew only the time of its restart, and
+all earlier increments of its team were uncertain. A bound that runs 10 s ahead is now stored with the subscriptions' updates, without an fsync.
+
 ## What remains
 
 - A write reaches only the devices that meet its author. Above 32 devices in reach, those are 3 to 8.
 - An edit of a colleague's unsaved record is a listed conflict if it reaches the server before that record.
+- The lab neither issues nor times provisional reads, and the simulator's model has only increments and no faults of the store.
 - Totals and attachments have no provisional form.
