@@ -11,14 +11,16 @@ use pallas_status::finding::format_count;
 use serde::Serialize;
 
 use super::write_selection::SelectionArguments;
-use crate::correction::bulk_load::BulkLoad;
+use crate::correction::bulk_load::{BulkLoad, FULL_BYTES};
 use crate::correction::history::take_histories;
 use crate::local_time::format_time;
 use crate::undo::report::Item;
-use crate::undo::{decide_record, describe_failed_write, format_author};
+use crate::undo::{Decision, decide_record, describe_failed_write, format_author};
 
 /// The number of similar device names that an error lists.
 const MAX_LISTED_DEVICES: usize = 20;
+/// Bounds the time for which the devices' writes wait if the records are small.
+const MAX_RECORDS_PER_COMMIT: usize = 8000;
 
 #[derive(Args, Debug)]
 #[command(
@@ -68,69 +70,72 @@ impl UndoArguments {
             .map(|(key, _)| key)
             .collect_vec();
         let mut report = UndoReport { selected_records: keys.len(), ..UndoReport::default() };
-        let changed_keys = self.preview_records(&mut server, &selection, &keys, &mut report)?;
+        let result = self.revert_records(&mut server, &selection, &keys, &mut report);
+        result.context("the undo may be incomplete; repeat the command, which reverts no write twice")?;
         for (position, key) in selected.failed_writes {
             report.undecided.extend(describe_failed_write(&mut server, position, key)?);
-        }
-        if !self.dry_run {
-            self.revert_records(&selection, &changed_keys, &mut report)
-                .context("the undo may be incomplete; repeat the command, which reverts no write twice")?;
         }
         self.print_report(&selection, &report)
     }
 
-    /// Returns the keys that need a write. The devices' writes do not wait for this pass.
-    fn preview_records(
+    /// Decides as many records as one commit holds while the devices still write, and then commits them.
+    fn revert_records(
         &self,
         server: &mut AdminClient,
         selection: &WriteSelection,
         mut keys: &[RecordKey],
         report: &mut UndoReport,
-    ) -> Result<Vec<RecordKey>> {
-        let mut changed_keys = Vec::new();
+    ) -> Result<()> {
+        let (mut pending, mut pending_bytes) = (Vec::new(), 0);
         while !keys.is_empty() {
             for (key, history) in take_histories(server, &mut keys)? {
                 report.selected_writes += history.iter().filter(|entry| selection.matches_entry(entry)).count();
                 let decision = decide_record(server, &history, selection)?;
-                if decision.change.is_some() && !self.dry_run {
-                    changed_keys.push(key.clone());
+                if let Some(change) = decision.change.as_ref().filter(|_| !self.dry_run) {
+                    pending_bytes += key.id.len() + change.value.len();
+                    pending.push((key.clone(), decision));
                 } else {
                     report.changed_records += usize::from(!decision.reverted.is_empty());
                     report.reverted.extend(decision.reverted);
                     report.undecided.extend(decision.undecided);
                 }
             }
+            if pending_bytes >= FULL_BYTES
+                || pending.len() >= MAX_RECORDS_PER_COMMIT
+                || keys.is_empty() && !pending.is_empty()
+            {
+                self.commit_decisions(selection, std::mem::take(&mut pending), report)?;
+                pending_bytes = 0;
+            }
         }
-        Ok(changed_keys)
+        Ok(())
     }
 
-    /// Decides each record again, because a device may have written it since the preview.
-    fn revert_records(
+    /// Decides a record again if a device has written it meanwhile.
+    fn commit_decisions(
         &self,
         selection: &WriteSelection,
-        mut keys: &[RecordKey],
+        decisions: Vec<(RecordKey, Decision)>,
         report: &mut UndoReport,
     ) -> Result<()> {
         let [from, to] =
             [selection.times_ms.start(), selection.times_ms.end()].map(|&time| Timestamp::from_millisecond(time));
         let author = std::sync::Arc::<str>::from(format_author(get_device(selection), from?, to?));
-        let time_ms = Timestamp::now().as_millisecond();
-        while !keys.is_empty() {
-            let mut load = BulkLoad::open(&self.selection.data_dir)?;
-            while !keys.is_empty() && !load.is_full() {
-                for (_, history) in take_histories(&mut load.server, &mut keys)? {
-                    let decision = decide_record(&mut load.server, &history, selection)?;
-                    report.undecided.extend(decision.undecided);
-                    if let Some(change) = decision.change {
-                        load.add_write(author.clone(), time_ms, change, false)?;
-                        report.changed_records += usize::from(!decision.reverted.is_empty());
-                        report.time_ms = Some(time_ms);
-                    }
-                }
+        let mut load = BulkLoad::open(&self.selection.data_dir)?;
+        let summaries = load.server.summarize_records(decisions.iter().map(|(key, _)| key.clone()).collect())?;
+        for ((key, mut decision), summary) in decisions.into_iter().zip(summaries) {
+            if !decision.is_current(summary.version) {
+                let history = load.server.read_histories(vec![key])?.remove(0);
+                decision = decide_record(&mut load.server, &history, selection)?;
             }
-            load.commit()?;
+            report.changed_records += usize::from(!decision.reverted.is_empty());
+            report.undecided.extend(decision.undecided);
+            if let Some(change) = decision.change {
+                let time_ms = *report.time_ms.get_or_insert_with(|| Timestamp::now().as_millisecond());
+                load.add_write(author.clone(), time_ms, change, false)?;
+            }
         }
-        Ok(())
+        load.commit()
     }
 
     fn print_report(&self, selection: &WriteSelection, report: &UndoReport) -> Result<()> {

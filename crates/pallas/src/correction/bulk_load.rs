@@ -14,7 +14,7 @@ use crate::import::resumption::begin_bulk_load;
 
 const MESSAGE_BYTES: usize = 4 << 20;
 /// Bounds the time for which the devices' writes wait.
-const FULL_BYTES: usize = 8_000_000;
+pub const FULL_BYTES: usize = 8_000_000;
 
 /// Dropping it discards its writes.
 pub struct BulkLoad {

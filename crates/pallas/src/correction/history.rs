@@ -3,7 +3,7 @@
 use anyhow::Result;
 use bytes::Bytes;
 use pallas_codec::entry::{LogEntry, Operation, RecordKey};
-use pallas_model::record::apply_operation;
+use pallas_model::record::{OperationConflict, apply_operation, apply_operations};
 use pallas_server::admin::AdminClient;
 use pallas_wire::attachment::Attachment;
 use pallas_wire::write::Change;
@@ -19,7 +19,15 @@ pub fn apply_entry(state: &State, entry: &LogEntry) -> State {
 }
 
 pub fn replay_history(history: &[LogEntry]) -> State {
-    history.iter().fold(None, |state, entry| apply_entry(&state, entry))
+    let start = history.iter().rposition(|entry| matches!(entry.operation, Operation::Put | Operation::Delete));
+    let entries = &history[start.unwrap_or(0)..];
+    apply_entries(&None, entries)
+        .unwrap_or_else(|_| entries.iter().fold(None, |state, entry| apply_entry(&state, entry)))
+}
+
+/// Parses and serializes the record once.
+pub fn apply_entries(state: &State, entries: &[LogEntry]) -> Result<State, OperationConflict> {
+    apply_operations(state.as_ref(), entries.iter().map(|entry| (entry.operation, &entry.value)))
 }
 
 /// Returns the change that gives the record `key` the `state`.

@@ -101,7 +101,7 @@ impl Merger {
             return self.select_value(texts, patch.is_some());
         };
         let (patch_members, mut merged) = (patch.and_then(parse_members).unwrap_or_default(), Vec::new());
-        for name in target_members.keys().chain(edited_members.keys()).chain(base_members.keys()).unique() {
+        for name in list_names(&target_members, &edited_members) {
             let texts = [&base_members, &target_members, &edited_members].map(|members| Some(members.get(name)?.get()));
             self.path.push(name.clone());
             merged.extend(
@@ -139,11 +139,15 @@ fn add_differences(
     let [Some(old), Some(new)] = texts.map(|text| text.filter(|_| has_members).and_then(parse_members)) else {
         return differences.extend((!are_values_equal(texts[0], texts[1])).then(|| create_difference(path, texts)));
     };
-    for name in old.keys().chain(new.keys()).unique() {
+    for name in list_names(&old, &new) {
         path.push(name.clone());
         add_differences(path, [&old, &new].map(|members| Some(members.get(name)?.get())), true, differences);
         path.pop();
     }
+}
+
+fn list_names<'a>(first: &'a Members, second: &'a Members) -> impl Iterator<Item = &'a String> {
+    first.keys().chain(second.keys().filter(|name| !first.contains_key(*name)))
 }
 
 fn create_difference(path: &[String], texts: [Option<&str>; 2]) -> Difference {

@@ -13,7 +13,7 @@ use pallas_server::admin::corrections::UNDO_AUTHOR_PREFIX;
 use pallas_wire::write::{Change, IMPORT_DEVICE_NAME};
 
 use super::record::get_device_name;
-use crate::correction::history::{State, apply_entry, create_replacement, replay_history};
+use crate::correction::history::{State, apply_entries, apply_entry, create_replacement, replay_history};
 use crate::correction::merge::{
     Difference, Merge, are_states_equal, format_object, get_text, list_differences, merge_states, parse_members,
     rebase_entry,
@@ -41,6 +41,7 @@ struct Side<'a> {
 
 /// One write with the states around it, at the site of its [`Side`].
 struct Step<'a> {
+    index: usize,
     entry: &'a LogEntry,
     is_shared: bool,
     before: State,
@@ -73,10 +74,20 @@ impl<'a> HistoryPair<'a> {
     /// Returns the writes that continue the local history. A last one of `author` at `time_ms` may correct the result.
     pub fn merge_histories(&self, author: &Arc<str>, time_ms: i64) -> Vec<MergedWrite> {
         let (key, local_state) = (&self.incoming.history[0].key, replay_history(self.local.history));
+        if let Some(entries) = self.find_continuation(&local_state) {
+            let convert_entry = |LogEntry { device, time_ms, key, operation, value, .. }| MergedWrite {
+                device,
+                time_ms,
+                change: Change::new(key, operation, value),
+                is_conflict: false,
+            };
+            return entries.iter().cloned().map(convert_entry).collect();
+        }
         let (mut state, mut steps) = (local_state.clone(), Vec::new());
-        for (index, step) in self.incoming.list_steps().enumerate().filter(|(_, step)| !step.is_shared) {
+        for step in self.incoming.list_unshared_steps() {
             // Two creations of one subject merge like edits of an empty record.
-            let before = if index == 0 && state.is_some() && step.after.is_some() { EMPTY_OBJECT } else { step.before };
+            let before =
+                if step.index == 0 && state.is_some() && step.after.is_some() { EMPTY_OBJECT } else { step.before };
             let merge = match state == before {
                 true => Merge { state: step.after, conflicts: Vec::new() },
                 false => rebase_entry(step.entry, &before, &step.after, &state),
@@ -92,9 +103,6 @@ impl<'a> HistoryPair<'a> {
             steps.push((MergedWrite { device, time_ms, change, is_conflict: false }, merge.conflicts));
             state = merge.state;
         }
-        if steps.is_empty() {
-            return Vec::new();
-        }
         let Merge { state: merged, conflicts: mut unlisted } = self.merge_final_states(key, local_state, &state);
         let mut writes = Vec::new();
         for (write, replaced) in steps {
@@ -107,6 +115,18 @@ impl<'a> HistoryPair<'a> {
             writes.push(MergedWrite { device: author.clone(), time_ms, change, is_conflict });
         }
         writes
+    }
+
+    /// Returns the incoming writes that the local site lacks, if they need no merge.
+    fn find_continuation(&self, local_state: &State) -> Option<&'a [LogEntry]> {
+        let (shared, later) = self.incoming.history.split_at(self.incoming.count_leading_shared_writes());
+        let is_continuation = || {
+            !self.local.is_shared.contains(&false)
+                && self.incoming.count_late_shared_writes() == 0
+                && are_states_equal(local_state, &replay_history(shared))
+                && apply_entries(local_state, later).is_ok()
+        };
+        (later.is_empty() || is_continuation()).then_some(later)
     }
 
     /// A member that the sites have only incremented keeps its value of `rebased`, which counts each increment once.
@@ -128,7 +148,7 @@ impl<'a> HistoryPair<'a> {
     /// Lists the members that the writes which only one site has change by nothing but increments.
     fn list_counters(&self, key: &RecordKey) -> BTreeSet<String> {
         let (mut incremented, mut replaced) = (BTreeSet::new(), BTreeSet::new());
-        for step in self.local.list_steps().chain(self.incoming.list_steps()).filter(|step| !step.is_shared) {
+        for step in self.local.list_unshared_steps().chain(self.incoming.list_unshared_steps()) {
             let names = if step.entry.operation == Operation::Increment { &mut incremented } else { &mut replaced };
             for difference in list_differences(key, &step.before, &step.after) {
                 let Some(name) = difference.path.into_iter().next() else { return BTreeSet::new() };
@@ -155,43 +175,56 @@ impl<'a> Side<'a> {
         };
         let Some(first) = self.history.first().filter(is_import).filter(|_| !self.is_shared[0]) else { return };
         let imported = Some(first.value.clone());
-        let index = other.list_steps().position(|step| are_states_equal(&step.after, &imported));
+        let index = other.list_steps(0).position(|step| are_states_equal(&step.after, &imported));
         if let Some(index) = index {
             self.is_shared[0] = true;
             other.is_shared[..=index].fill(true);
         }
     }
 
-    fn list_steps(&self) -> impl Iterator<Item = Step<'a>> {
-        self.history.iter().zip(&self.is_shared).scan(None, |state: &mut State, (entry, &is_shared)| {
+    fn list_steps(&self, first_index: usize) -> impl Iterator<Item = Step<'a>> {
+        (first_index..self.history.len()).scan(replay_history(&self.history[..first_index]), |state, index| {
+            let (entry, is_shared) = (&self.history[index], self.is_shared[index]);
             let after = apply_entry(state, entry);
-            Some(Step { entry, is_shared, before: std::mem::replace(state, after.clone()), after })
+            Some(Step { index, entry, is_shared, before: std::mem::replace(state, after.clone()), after })
         })
+    }
+
+    fn list_unshared_steps(&self) -> impl Iterator<Item = Step<'a>> {
+        self.list_steps(self.count_leading_shared_writes()).filter(|step| !step.is_shared)
     }
 
     /// A write that only restores the deleted record is no creation.
     fn has_shared_write_since_creation(&self) -> bool {
-        let (mut last_state, mut has_shared_write) = (None, false);
-        for step in self.list_steps() {
-            let is_creation = step.before.is_none()
-                && step.after.is_some()
-                && !step.entry.device.starts_with(UNDO_AUTHOR_PREFIX)
-                && !are_states_equal(&last_state, &step.after);
-            has_shared_write = step.is_shared || has_shared_write && !is_creation;
-            last_state = step.after.or(last_state);
-        }
-        has_shared_write
+        let is_creation = |(index, entry): (usize, &LogEntry)| {
+            let earlier = &self.history[..index];
+            let restores_record = || {
+                let end =
+                    earlier.iter().rposition(|entry| entry.operation != Operation::Delete).map_or(0, |last| last + 1);
+                are_states_equal(&replay_history(&earlier[..end]), &Some(entry.value.clone()))
+            };
+            entry.operation == Operation::Put
+                && earlier.last().is_none_or(|previous| previous.operation == Operation::Delete)
+                && !entry.device.starts_with(UNDO_AUTHOR_PREFIX)
+                && !restores_record()
+        };
+        self.is_shared[self.history.iter().enumerate().rposition(is_creation).unwrap_or(0)..].contains(&true)
+    }
+
+    fn count_leading_shared_writes(&self) -> usize {
+        self.is_shared.iter().take_while(|&&is_shared| is_shared).count()
     }
 
     /// Counts the shared writes that follow one which is not shared.
     fn count_late_shared_writes(&self) -> usize {
-        self.is_shared.iter().skip_while(|&&is_shared| is_shared).filter(|&&is_shared| is_shared).count()
+        self.is_shared[self.count_leading_shared_writes()..].iter().filter(|&&is_shared| is_shared).count()
     }
 
     fn replay_shared_writes(&self) -> State {
-        self.list_steps().filter(|step| step.is_shared).fold(None, |state, step| match state == step.before {
-            true => step.after,
-            false => rebase_entry(step.entry, &step.before, &step.after, &state).state,
+        let leading_count = self.count_leading_shared_writes();
+        let late_steps = self.list_steps(leading_count).filter(|step| step.is_shared);
+        late_steps.fold(replay_history(&self.history[..leading_count]), |state, step| {
+            rebase_entry(step.entry, &step.before, &step.after, &state).state
         })
     }
 }

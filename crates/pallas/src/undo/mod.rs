@@ -22,11 +22,23 @@ use crate::correction::merge::{Difference, get_text, list_differences};
 /// What an undo does to one record or attachment.
 #[derive(Default)]
 pub struct Decision {
+    /// The last write that it has considered.
+    pub version: WritePosition,
     /// It may change nothing, and only record the undo in the history.
     pub change: Option<Change>,
     /// The members that `change` reverts.
     pub reverted: Vec<Item>,
     pub undecided: Vec<Item>,
+}
+
+impl Decision {
+    /// Returns whether the record's `version` alone shows that the decision still holds. One that deletes a record or
+    /// writes an attachment also depends on other keys.
+    pub fn is_current(&self, version: WritePosition) -> bool {
+        let is_local =
+            |change: &Change| change.operation != Operation::Delete && !is_reserved_collection(&change.key.collection);
+        version == self.version && self.change.as_ref().is_none_or(is_local)
+    }
 }
 
 /// `history` is not empty.
@@ -41,7 +53,8 @@ pub fn decide_record(server: &mut AdminClient, history: &[LogEntry], selection: 
             ..Decision::default()
         });
     };
-    let mut decision = Decision::default();
+    let version = history[history.len() - 1].position;
+    let mut decision = Decision { version, ..Decision::default() };
     for (entry, difference) in undo.later_edits.iter().cloned() {
         let obstacle = Obstacle::LaterEdit { device: entry.device.clone(), time_ms: entry.time_ms };
         decision.undecided.push(create_item(difference, Some(obstacle)));

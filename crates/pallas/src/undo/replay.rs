@@ -8,7 +8,7 @@ use jiff::Timestamp;
 use pallas_codec::entry::{LogEntry, Operation, WritePosition};
 use pallas_server::admin::corrections::{UNDO_AUTHOR_PREFIX, WriteSelection};
 
-use crate::correction::history::{State, apply_entry};
+use crate::correction::history::{State, apply_entry, replay_history};
 use crate::correction::merge::{Difference, are_states_equal, rebase_entry};
 
 /// The result of an undo for one record.
@@ -76,8 +76,10 @@ fn replay_remaining_writes<'a>(
     was_remaining: &[bool],
     is_remaining: &[bool],
 ) -> RecordUndo<'a> {
-    let mut undo = RecordUndo::default();
-    for (entry, &was_remaining, &is_remaining) in izip!(history, was_remaining, is_remaining) {
+    let common_count = izip!(was_remaining, is_remaining).take_while(|(was, is)| **was && **is).count();
+    let current = replay_history(&history[..common_count]);
+    let mut undo = RecordUndo { target: current.clone(), current, ..RecordUndo::default() };
+    for (entry, &was_remaining, &is_remaining) in izip!(history, was_remaining, is_remaining).skip(common_count) {
         let after = apply_entry(&undo.current, entry);
         undo.has_effect |= was_remaining != is_remaining
             && (entry.operation == Operation::Patch || !are_states_equal(&undo.current, &after));
