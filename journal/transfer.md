@@ -26,6 +26,11 @@ A member that both sites only incremented gets each increment once. In a conflic
 `overwrote`, as a late write of a device is; this also restores a record that the first site deleted when she left. A test
 sends late, repeated and reordered files among three sites, for 300 seeds.
 
+Files that crossed swapped the two sites' values for good: each site then had all writes, so later transfers changed
+nothing. A member that differs although no unshared write has changed it now gets the value that was written last. "The
+file wins" would swap again at the next crossing, and would let an old file change the record. With conflicting edits
+on three sites, all of 20,000 seeds agreed within four rounds of transfers; two rounds were too few for seed 111.
+
 Ids such as `17` exist at every site, so records without a shared write are not merged unless the operator says so. My first
 version missed that a site may delete the record and give its id to another patient, who then got her edits; only writes
 since the last creation now count. A record

@@ -13,7 +13,7 @@ use serde_json::value::RawValue;
 
 use super::history::State;
 
-type Members<'a> = IndexMap<String, &'a RawValue>;
+pub type Members<'a> = IndexMap<String, &'a RawValue>;
 
 /// A member with two values. `None` is a missing one.
 #[derive(Clone, Debug, PartialEq, Eq)]

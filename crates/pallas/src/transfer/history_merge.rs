@@ -15,8 +15,8 @@ use pallas_wire::write::{Change, IMPORT_DEVICE_NAME};
 use super::record::get_device_name;
 use crate::correction::history::{State, apply_entries, apply_entry, create_replacement, replay_history};
 use crate::correction::merge::{
-    Difference, Merge, are_states_equal, format_object, get_text, list_differences, merge_states, parse_members,
-    rebase_entry,
+    Difference, Members, Merge, are_states_equal, format_object, get_text, list_differences, merge_states,
+    parse_members, rebase_entry,
 };
 
 const EMPTY_OBJECT: State = Some(Bytes::from_static(b"{}"));
@@ -32,6 +32,9 @@ pub struct MergedWrite {
 
 /// Identifies a write of a given record at any site: its device, its time, and how many earlier writes have both.
 type WriteIdentity<'a> = (&'a str, i64, usize);
+
+/// A top-level member, or `None` for the whole record.
+type MemberName = Option<String>;
 
 struct Side<'a> {
     history: &'a [LogEntry],
@@ -71,8 +74,26 @@ impl<'a> HistoryPair<'a> {
         self.local.has_shared_write_since_creation() && self.incoming.has_shared_write_since_creation()
     }
 
-    /// Returns the writes that continue the local history. A last one of `author` at `time_ms` may correct the result.
+    /// Returns the writes that continue the local history. The last ones may be corrections of `author` at `time_ms`.
     pub fn merge_histories(&self, author: &Arc<str>, time_ms: i64) -> Vec<MergedWrite> {
+        let mut writes = self.merge_unshared_writes(author, time_ms);
+        let template = &self.incoming.history[0];
+        let entries = writes.iter().map(|MergedWrite { device, time_ms, change, .. }| LogEntry {
+            device: device.clone(),
+            time_ms: *time_ms,
+            operation: change.operation,
+            value: change.value.clone(),
+            ..template.clone()
+        });
+        let merged = Vec::from_iter(self.local.history.iter().cloned().chain(entries));
+        if let Some(state) = HistoryPair::new(&merged, self.incoming.history).settle_disputes(&template.key) {
+            let change = create_replacement(&template.key, &state);
+            writes.push(MergedWrite { device: author.clone(), time_ms, change, is_conflict: true });
+        }
+        writes
+    }
+
+    fn merge_unshared_writes(&self, author: &Arc<str>, time_ms: i64) -> Vec<MergedWrite> {
         let (key, local_state) = (&self.incoming.history[0].key, replay_history(self.local.history));
         if let Some(entries) = self.find_continuation(&local_state) {
             let convert_entry = |LogEntry { device, time_ms, key, operation, value, .. }| MergedWrite {
@@ -110,8 +131,9 @@ impl<'a> HistoryPair<'a> {
                 |conflict: &mut Difference| replaced.iter().any(|other| conflict.path.starts_with(&other.path));
             writes.push(MergedWrite { is_conflict: unlisted.extract_if(.., is_replaced).count() > 0, ..write });
         }
-        if !unlisted.is_empty() || !are_states_equal(&state, &merged) {
-            let (change, is_conflict) = (create_replacement(key, &merged), !unlisted.is_empty());
+        let is_conflict = !unlisted.is_empty();
+        if is_conflict || !are_states_equal(&state, &merged) {
+            let change = create_replacement(key, &merged);
             writes.push(MergedWrite { device: author.clone(), time_ms, change, is_conflict });
         }
         writes
@@ -120,19 +142,51 @@ impl<'a> HistoryPair<'a> {
     /// Returns the incoming writes that the local site lacks, if they need no merge.
     fn find_continuation(&self, local_state: &State) -> Option<&'a [LogEntry]> {
         let (shared, later) = self.incoming.history.split_at(self.incoming.count_leading_shared_writes());
-        let is_continuation = || {
-            !self.local.is_shared.contains(&false)
-                && self.incoming.count_late_shared_writes() == 0
-                && are_states_equal(local_state, &replay_history(shared))
-                && apply_entries(local_state, later).is_ok()
+        let is_continuation = !self.local.is_shared.contains(&false)
+            && self.incoming.count_late_shared_writes() == 0
+            && are_states_equal(local_state, &replay_history(shared))
+            && apply_entries(local_state, later).is_ok();
+        is_continuation.then_some(later)
+    }
+
+    /// After files have crossed, the sites differ in members that only shared writes have changed, in another order.
+    /// The value that was written last wins at both. Returns `None` if the local site has all such values.
+    fn settle_disputes(&self, key: &RecordKey) -> Option<State> {
+        let (local, incoming) = (&replay_history(self.local.history), replay_history(self.incoming.history));
+        let mut names = list_changed_members(key, local, &incoming);
+        for step in self.local.list_unshared_steps() {
+            let changed = list_changed_members(key, &step.before, &step.after);
+            names.retain(|name| {
+                name.is_some() && !changed.contains(name) && !changed.contains(&None) || changed.is_empty()
+            });
+        }
+        names.first()?;
+        let [local_times, incoming_times] = [&self.local, &self.incoming].map(|side| side.find_change_times(key));
+        let [mut members, incoming_members] = [local, &incoming].map(parse_state);
+        let get_rank = |times: &HashMap<_, i64>, members: &Members, state: &State, name: &MemberName| {
+            let text = name.as_ref().map_or(state.as_ref().map(get_text), |name| Some(members.get(name)?.get()));
+            (times.get(name).or(times.get(&None)).copied(), text.map(str::to_owned))
         };
-        (later.is_empty() || is_continuation()).then_some(later)
+        names.retain(|name| {
+            get_rank(&incoming_times, &incoming_members, &incoming, name)
+                > get_rank(&local_times, &members, local, name)
+        });
+        if names.first()?.is_none() {
+            return Some(incoming);
+        }
+        for name in names.into_iter().flatten() {
+            match incoming_members.get(&name) {
+                Some(value) => members.insert(name, value),
+                None => members.shift_remove(&name),
+            };
+        }
+        Some(Some(format_object(&members).into()))
     }
 
     /// A member that the sites have only incremented keeps its value of `rebased`, which counts each increment once.
     fn merge_final_states(&self, key: &RecordKey, local: State, rebased: &State) -> Merge {
         let counters = self.list_counters(key);
-        let members = rebased.as_ref().and_then(|state| parse_members(get_text(state))).unwrap_or_default();
+        let members = parse_state(rebased);
         let sums = Bytes::from(format_object(members.iter().filter(|(name, _)| counters.contains(*name))));
         let set_counters = |state: State| match counters.is_empty() {
             true => state,
@@ -150,8 +204,8 @@ impl<'a> HistoryPair<'a> {
         let (mut incremented, mut replaced) = (BTreeSet::new(), BTreeSet::new());
         for step in self.local.list_unshared_steps().chain(self.incoming.list_unshared_steps()) {
             let names = if step.entry.operation == Operation::Increment { &mut incremented } else { &mut replaced };
-            for difference in list_differences(key, &step.before, &step.after) {
-                let Some(name) = difference.path.into_iter().next() else { return BTreeSet::new() };
+            for name in list_changed_members(key, &step.before, &step.after) {
+                let Some(name) = name else { return BTreeSet::new() };
                 names.insert(name);
             }
         }
@@ -211,6 +265,17 @@ impl<'a> Side<'a> {
         self.is_shared[self.history.iter().enumerate().rposition(is_creation).unwrap_or(0)..].contains(&true)
     }
 
+    /// Returns the time of the last write that changed each member. That of `None` stands for all others.
+    fn find_change_times(&self, key: &RecordKey) -> HashMap<MemberName, i64> {
+        let mut times = HashMap::new();
+        for step in self.list_steps(0) {
+            let names = list_changed_members(key, &step.before, &step.after);
+            times.retain(|_, _| !names.contains(&None));
+            times.extend(names.into_iter().map(|name| (name, step.entry.time_ms)));
+        }
+        times
+    }
+
     fn count_leading_shared_writes(&self) -> usize {
         self.is_shared.iter().take_while(|&&is_shared| is_shared).count()
     }
@@ -227,6 +292,14 @@ impl<'a> Side<'a> {
             rebase_entry(step.entry, &step.before, &step.after, &state).state
         })
     }
+}
+
+fn list_changed_members(key: &RecordKey, old: &State, new: &State) -> BTreeSet<MemberName> {
+    list_differences(key, old, new).into_iter().map(|difference| difference.path.into_iter().next()).collect()
+}
+
+fn parse_state(state: &State) -> Members<'_> {
+    state.as_ref().and_then(|state| parse_members(get_text(state))).unwrap_or_default()
 }
 
 fn list_identities(history: &[LogEntry]) -> impl Iterator<Item = WriteIdentity<'_>> {
@@ -344,6 +417,47 @@ mod tests {
             for (local, incoming) in [(0, 1), (1, 0)] {
                 assert_eq!(HistoryPair::new(&fleet.sites[local], &fleet.sites[incoming]).is_related(), expected);
             }
+        }
+    }
+
+    #[test]
+    fn sites_whose_files_have_crossed_agree_on_the_later_edit() {
+        let mut fleet = Fleet::new(json!({"dose": 1}));
+        fleet.write(0, Patch, json!({"dose": 2}));
+        fleet.write(1, Patch, json!({"dose": 3}));
+        for expected_conflicts in [[1, 1], [0, 1], [0, 0]] {
+            let files = fleet.sites.clone();
+            assert_eq!([fleet.import(&files[1], 0), fleet.import(&files[0], 1)], expected_conflicts);
+        }
+        assert_eq!([fleet.read(0), fleet.read(1)], [json!({"dose": 3}), json!({"dose": 3})]);
+    }
+
+    #[test]
+    fn conflicting_edits_converge_on_any_route() {
+        for seed in 0..200 {
+            let (mut rng, mut fleet) = (StdRng::seed_from_u64(seed), Fleet::new(json!({"a": 0, "b": 0})));
+            let mut files = vec![fleet.sites[0].clone()];
+            for step in 0..30 {
+                let (site, name) = (rng.random_range(0..3), if rng.random() { "a" } else { "b" });
+                match rng.random_range(0..5) {
+                    0 => fleet.write(site, Increment, json!({name: 1})),
+                    1 => fleet.write(site, Patch, json!({name: 100 * step})),
+                    2 => files.push(fleet.sites[site].clone()),
+                    _ => _ = fleet.import(&files[rng.random_range(0..files.len())], site),
+                }
+            }
+            // A correction is a write too, and may need a round of its own.
+            let is_quiet_round = |_| {
+                let before = fleet.sites.clone();
+                [(1, 0), (2, 0), (0, 1), (0, 2)].into_iter().for_each(|(from, to)| _ = fleet.send(from, to));
+                fleet.sites == before
+            };
+            assert!((0..5).any(is_quiet_round), "seed {seed}");
+            let state = fleet.read(0);
+            assert_eq!([fleet.read(1), fleet.read(2)], [state.clone(), state.clone()], "seed {seed}");
+            files
+                .iter()
+                .for_each(|file| assert_eq!((fleet.import(file, 0), fleet.read(0)), (0, state.clone()), "seed {seed}"));
         }
     }
 
