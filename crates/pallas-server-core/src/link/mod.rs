@@ -42,6 +42,8 @@ const MAX_SPARE_QUEUE_DELAY: Duration = Duration::from_millis(30);
 const MAX_SPARE_PACE: Duration = Duration::from_millis(100);
 /// Among hidden stations, an answer rarely needs more attempts.
 const ANSWER_ATTEMPT_COUNT: u32 = 4;
+/// Below this many requests a second, the later copy gets the turns of a backlog while no higher class waits.
+const MAX_IDLE_REQUEST_RATE: f64 = 20.0;
 /// The channel access of a message, and that of its acknowledgement.
 pub(crate) const MESSAGE_ACCESS_AIRTIME: Duration = Duration::from_micros(400);
 
@@ -73,14 +75,22 @@ impl Link {
         let (transfer, cost) =
             (self.queue.apply_inheritance(now, transfer), self.costs.get_rounded_cost(transfer.holder));
         let blocked_until = self.queue.find_blocked_time(transfer.class);
+        let class = transfer.class;
+        // Short turns that yield to the queue which they cause use only half of an idle link. Among hidden stations, few
+        // requests may arrive because many wait.
+        let is_alone = class == Class::Copy
+            && blocked_until <= now
+            && !self.has_hidden_stations(now)
+            && self.scheduler.shares.request_rate.get_per_second(now) < MAX_IDLE_REQUEST_RATE;
+        let transfer = if is_alone { Transfer { class: Class::Backlog, ..transfer } } else { transfer };
         let result = self.scheduler.request_turn(
             now,
             TurnRequest::new(transfer, self.get_cell(transfer.holder), cost),
             blocked_until,
         );
         match result {
-            Ok(_) => self.queue.remove_flow(transfer.class, transfer.flow),
-            Err(retry_time) => self.queue.submit_flow(transfer.class, transfer.flow, retry_time),
+            Ok(_) => self.queue.remove_flow(class, transfer.flow),
+            Err(retry_time) => self.queue.submit_flow(class, transfer.flow, retry_time),
         }
         result.map(|max_bytes| Grant { max_bytes, cost, transfer })
     }

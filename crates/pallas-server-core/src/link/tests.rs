@@ -79,3 +79,23 @@ fn short_messages_get_their_minimum_share_beside_a_waiting_backlog() {
     }
     assert!((950..=1_000).contains(&message_count), "{message_count}");
 }
+
+#[test]
+fn the_later_copy_gets_long_turns_only_without_requests_and_higher_classes() {
+    let get_turn_bytes = |request_rate, has_waiting_snapshot| {
+        let (mut link, holder) = (Link::default(), HolderId([0; 8]));
+        link.scheduler.confirm_rate(holder, false);
+        let transfer = Transfer::new(Flow::Pull, Class::Copy, holder);
+        let poll_grant = |now| {
+            link.scheduler.shares.request_rate.set_per_second(now, request_rate);
+            if has_waiting_snapshot {
+                link.defer_flow(Class::Subscription, Flow::Snapshot, now);
+            }
+            link.poll_grant(now, transfer).ok()
+        };
+        (100_000..101_000).map(|ms| Instant(Duration::from_millis(ms))).find_map(poll_grant).unwrap().max_bytes
+    };
+    let short_bytes = get_turn_bytes(600.0, false);
+    assert_eq!(get_turn_bytes(0.0, true), short_bytes);
+    assert!(get_turn_bytes(0.0, false) > 3 * short_bytes);
+}
