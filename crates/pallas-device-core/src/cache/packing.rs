@@ -149,9 +149,24 @@ impl Cache {
         Ok(mask.unwrap_or(0) & self.get_active_mask())
     }
 
+    /// Returns true only if the record under `key` is in a pack, and has complete marks without a version. It decodes no pack.
+    pub fn is_packed_and_unread(&self, key: &RecordKey) -> bool {
+        let is_unmarked =
+            |(id, index)| self.packs.get_pack(id).is_some_and(|pack| pack.marked_records >> index & 1 == 0);
+        self.packs.find_record(key).is_some_and(is_unmarked) && {
+            let row_key = self.compute_row_key(key);
+            !self.unstored_marks.contains_key(&row_key) && !self.lost_marks.may_contain(&row_key)
+        }
+    }
+
+    /// Returns a sort key by which the records of one pack are adjacent.
+    pub fn find_pack_order(&self, key: &RecordKey) -> impl Ord + use<> {
+        self.packs.find_record(key)
+    }
+
     /// Sorts `keys` so that the records of one pack are adjacent, and reading them decodes it once.
     pub fn sort_by_pack(&self, keys: &mut [RecordKey]) {
-        keys.sort_by_cached_key(|key| self.packs.find_record(key));
+        keys.sort_by_cached_key(|key| self.find_pack_order(key));
     }
 
     /// Returns true only if the subscription in `slot` holds the record under `key`, and the first field of the index of

@@ -83,6 +83,8 @@ impl Client {
     /// whether [`LOWEST_VERSION`] stands for an unknown version.
     fn fill_read_versions(&mut self, storage: &mut dyn Storage, changes: &mut [Change]) -> Result<bool, StorageError> {
         let mut has_unknown_version = false;
+        let mut changes = Vec::from_iter(changes);
+        changes.sort_by_cached_key(|change| self.cache.find_pack_order(&change.key));
         for change in changes {
             if let Some(expected) = change.if_version {
                 change.read_version = self.follows_own_writes(storage, &change.key, expected)?.then_some(expected);
@@ -101,6 +103,9 @@ impl Client {
         storage: &mut dyn Storage,
         key: &RecordKey,
     ) -> Result<Option<WritePosition>, StorageError> {
+        if self.cache.is_packed_and_unread(key) && self.outbox.keys.find_by_key(key, 0).next().is_none() {
+            return Ok(Some(WritePosition(0)));
+        }
         let marks = self.cache.load_entry(storage, key)?.marks;
         if marks.version.0 > 0 {
             return Ok(Some(marks.version));

@@ -124,6 +124,21 @@ fn the_first_search_after_a_restart_reads_only_the_headers_and_its_own_packs() {
 }
 
 #[test]
+fn a_batch_of_scattered_records_decodes_no_pack_twice_and_none_for_unread_records() {
+    const RECORD_COUNT: usize = 6400;
+    let mut fixture = create_subscriber(RECORD_COUNT, false);
+    fixture.disconnect();
+    let mut count_row_reads = |numbers: std::ops::Range<usize>, if_version| {
+        let create_put = |number| create_change(&create_id(number * 131 % RECORD_COUNT), Put, json!({}));
+        fixture.storage.read_count.take();
+        fixture.submit_changes(numbers.map(|number| Change { if_version, ..create_put(number) }).collect()).unwrap();
+        fixture.storage.read_count.get()
+    };
+    let row_counts = [count_row_reads(0..1000, None), count_row_reads(1000..2000, Some(Default::default()))];
+    assert!(row_counts[0] < 30 && row_counts[1] < 150, "{row_counts:?} rows for 100 packs");
+}
+
+#[test]
 fn the_rows_of_release_0_4_become_packs() {
     let mut fixture = create_subscriber(1, true);
     let cache = Cache::load(&mut fixture.storage, false, &mut fixture.rng).unwrap();
