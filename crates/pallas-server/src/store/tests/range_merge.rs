@@ -3,17 +3,21 @@
 use pallas_codec::entry::{Operation, WritePosition};
 use pallas_wire::collection::INDEX_COLLECTION;
 use pallas_wire::index::IndexCondition;
+use rand::Rng;
+use serde_json::{Value, json};
 
 use super::erasure::{NAME, create_segment_with_text, erase_keys, has_dictionary_with_text, survey_erasures};
 use super::fixture::Fixture;
 use super::writes::{create_change, create_key};
 use crate::store::BuiltSegment;
+use crate::store::view::get_replayed_bytes;
 
 const STEP_BYTES: u64 = 3 << 10;
 
 fn increment_counter(fixture: &mut Fixture) {
-    for _ in 0..20 {
-        fixture.apply_write(vec![create_change("patients", "p-1x", Operation::Increment, r#"{"count":1}"#); 50]);
+    for _ in 0..21 {
+        let values = [(); 50].map(|()| json!({"count": 1, "sum": fixture.rng.random::<u32>()}).to_string());
+        fixture.apply_write(values.map(|value| create_change("patients", "p-1x", Operation::Increment, value)));
     }
 }
 
@@ -71,14 +75,22 @@ fn every_answer_is_right_after_each_step_and_a_successor_continues() {
 #[test]
 fn snapshots_are_right_when_steps_end_within_a_record() {
     let mut fixture = create_segments();
+    // This segment has no snapshot, so the newest one is no longer final.
+    fixture.apply_write([create_change("patients", "p-1x", Operation::Increment, r#"{"count":1}"#)]);
+    fixture.seal_tail();
     let (last_position, key) = (fixture.get_position(), create_key("patients", "p-1x"));
+    let positions = Vec::from_iter(fixture.log.iter().filter(|entry| entry.key == key).map(|entry| entry.position));
     run_step(&mut fixture, last_position, 0);
     while fixture.store.find_unmerged_segment().is_some() {
         run_step(&mut fixture, last_position, 0);
         fixture.reopen_store();
         fixture.store.install_segments(&fixture.listings).unwrap();
-        let state = fixture.store.shared.get_view().read_state(&key).unwrap().unwrap();
-        assert_eq!(state.value, r#"{"count":3000}"#);
+        for (count, &position) in positions.iter().enumerate().rev().step_by(50) {
+            let replayed_bytes = get_replayed_bytes();
+            let state = fixture.store.shared.get_view().read_state_at(&key, position).unwrap().unwrap();
+            assert!(get_replayed_bytes() - replayed_bytes < 48 << 10, "no snapshot precedes increment {count}");
+            assert_eq!(serde_json::from_slice::<Value>(&state.value).unwrap()["count"], count);
+        }
     }
 }
 
