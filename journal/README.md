@@ -69,6 +69,7 @@ Each file has one decision: its problem, the options with their numbers, and wha
 | Decision | State |
 |---|---|
 | [Columnar blocks with planned models](columnar-blocks.md) | Current |
+| [Index terms in the stripes](stored-terms.md) | Current |
 | [Small sections with static models](static-sections.md) | Current |
 | [One dictionary for each large segment](segment-dictionary.md) | Current |
 | [The record store](record-store.md) | Current |

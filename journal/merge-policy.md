@@ -80,9 +80,29 @@ older dictionary. The steps keep erased values, because a survey that finds none
 
 The extra time is the remainders: up to 3.8 MB in a step, whatever its size. A server's steps have at least 64 MiB.
 
-What it costs:
+### At 60 GB
+
+`experiments/large-history/run`, once, on an idle virtual machine with 8 cores and 23 GB of disk. The history has three indexes. The disk cannot hold decoded blocks, so all stay compact.
+
+| Phase | Time | Processor time | Peak memory | Peak disk |
+|---|--:|--:|--:|--:|
+| Import, with the generator | 1,005 s | 4,285 core-s, 71 for each GB, against 75 at 3 and 8 GB | 2.1 GB | 14.7 GB, 24% of the input |
+| Ingest of its 1,017 MB on 2 cores | 36 s; the link needs 163 s | 70 core-s | 1.1 GB | 3.7 GB |
+| 35,000 reads and the three indexes, on 2 cores | 167 s | 320 core-s | 1.4 GB | |
+| First step of the merge on a server of 4 cores | 382 s | 645 core-s | 2.8 GB | 3.8 GB |
+| Each of the 11 ordinary steps | 52 to 83 s | 102 to 163 core-s | 2.0 GB after the restart | |
+| The step after a kill, while the indexes were built again | 140 s | 534 core-s | | |
+| The last step, which builds the indexes | 315 s | 594 core-s | | 4.1 GB |
+
+The result has 972 MB, or 16.19 kB for each MB of the history, and so has the base that the import built at once. A rebuild would have pulled at most 1,156 MB.
+
+In one run of `scenarios/full-merge.toml` on such a machine, the p99 to saved was 286 to 350 ms during the merge, and 299 ms before it. At that peak load, the link gives a merge about 0.3 MB/s, so the
+first step had not been committed after 17 minutes, and 32 segments had collected. The whole merge would take about 90 minutes.
+
+### What it costs
 
 - The new dictionary is listed from the first step, and the old ones until the last. A rebuild in between pulls up to 15% more, and holds both in memory.
 - The first step trains on the whole history, and starts again after a restart.
+- A restart between the first and the last step builds the segment's indexes again, and searches wait for that.
 - An erasure in the segment first finishes the merge. Checking each dictionary instead would read the whole segment in every step.
 - Each step waits until it is as durable as what it replaces. On a small site that can take a shift each time.

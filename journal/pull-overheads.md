@@ -95,5 +95,5 @@ After the slots for slow hidden stations were added, the virtual pull fell from 
 
 Searches wait for the index, whose terms need every version of its collection decoded. By the threads' CPU time on five cells, ingest takes 20 core-s and the transfer 10.
 The index has had only 3 when the spare serves, and then gets about a third of the four cores beside the drain; a profile on a shared machine gave it 22 core-s. That is over 52 core-s,
-or 13 s of four cores, and no block can be decoded until the dictionary's 52 MB have arrived and been decoded, after about 7 s. The targets need the terms in the stripes, or
-[an ingest without the pass over the headers](lazy-ingest.md).
+or 13 s of four cores, and no block can be decoded until the dictionary's 52 MB have arrived and been decoded, after about 7 s. The stripes [now have the terms](stored-terms.md). What remains before ready is the ingest's
+[pass over the headers](lazy-ingest.md).

@@ -58,7 +58,7 @@ Each change affects its own rows:
 
 A list of 5 records behind 100,000 deleted ones took 460 ms of the server's CPU time. The first after a start still takes 340 to 400 ms,
 and each later one 0.5 to 2 ms, as behind 10,000. Two of about twenty runs measured 5.4 ms. Both
-fell into the merges that start 30 s into an epoch, whose 0.5 to 0.9 cores count toward the same process.
+fell into the merges that start 30 s into an epoch, whose 0.5 to 0.9 cores count toward the same process. A new site follows no outage, so it now merges from its start.
 
 ## Traffic of a quiet site
 
@@ -71,5 +71,6 @@ one sample without probes sometimes had a merge of 21 kB, which looked like grow
   the first deletion on a device without subscriptions. So does a forced recovery's clearing of the cache.
 - An index page evaluates every record with a pending increment of its field. Within an index subscription, it also evaluates each that
   a pending patch moves into that subscription.
+- A batch decodes each pack once that has a record which the app has read, or one with `if_version`. That is about 0.15 ms a pack, so a batch across over 600 packs still exceeds the target.
 - The first page over many batches decodes each once, at about 6 ms for 10,000 changes. Outbox rows for single changes would end that.
 - [compressed-cache.md](compressed-cache.md) has since made the first search after a start, and the removal of a subscription, quick.

@@ -28,7 +28,7 @@ fn create_segments() -> Fixture {
     let definition = r#"{"collection":"patients","field":"name"}"#;
     fixture.apply_write([create_change(INDEX_COLLECTION, "names", Operation::Put, definition)]);
     fixture.apply_write([create_change("patients", "p-1x", Operation::Put, r#"{"count":0}"#)]);
-    for write_count in [1000, 200, 50] {
+    for write_count in [1400, 200, 50] {
         increment_counter(&mut fixture);
         fixture.apply_random_writes(write_count);
         fixture.seal_tail();
@@ -60,7 +60,7 @@ fn every_answer_is_right_after_each_step_and_a_successor_continues() {
         step_count += 1;
         let new_stripes = built.stripes.iter().filter(|stripe| !stripe.is_reused);
         assert!(step_count == 1 || new_stripes.map(|stripe| stripe.size).sum::<u64>() < 2 * STEP_BYTES);
-        assert!(step_count < 30, "the merge does not end");
+        assert!(step_count < 60, "the merge does not end");
         if step_count % 2 == 0 {
             fixture.rebuild_store();
         }
