@@ -51,6 +51,7 @@ Each file has one decision: its problem, the options with their numbers, and wha
 |---|---|
 | [Closing the distance to the write path's roofline](write-path.md) | Current |
 | [The write envelope](envelope.md) | Current |
+| [Devices carry each other's writes](relay.md) | Current |
 | [Large writes are spread over batches](large-writes.md) | Current |
 | [Detecting conflicts member by member, in linear time](conflict-detection.md) | Current |
 | [Compressing single writes, batches and seals](tail-compression.md) | Current |

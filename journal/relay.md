@@ -46,10 +46,20 @@ Full size, on idle machines, one run each, with and without `--set no_relay=true
 |---|--:|--:|--:|--:|
 | Three hidden groups | 90.2 s | 90.3 s | 49.3 s | 47.9 s |
 
+Ten tablets and 20 sleeping phones, with an outage of 7 minutes at 2 writes a second, one run each. The rates are a phone's, extrapolated to a day:
+
+| | Wake-ups | Seconds awake | Packets | Fsyncs | Airtime of the cell |
+|---|--:|--:|--:|--:|--:|
+| With copies | 4,695 | 25,861 | 514,000 | 35,700 | about 18% |
+| Without | 4,700 | 25,885 | 69,000 | 1,400 | 1% |
+
+Half of those writes had two copies after 2.6 s, but the slowest 1% not before the spare came. The cause of that is unknown.
+
 A team of eight on loopback had all 1,600 writes on every phone about 1 s after the last write. One phone delivered them within 0.6 s of its start.
 
 ## Not done
 
+- In a team, a phone connects to all others at each wake-up, which probably causes most of the packets above. A flag in its beacon could limit a short wake-up to two connections.
 - The bytes of a background upload have no writes until a server has placed them, so nobody carries them.
 - The placeholder of an unreadable outbox entry does not wait for a carrier that has the intact envelope. It needs both mirrors damaged.
 - On a large site, a device whose two peers are full does not look for others. If all were full, that search would never end.
