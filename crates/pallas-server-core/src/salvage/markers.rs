@@ -7,7 +7,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use pallas_codec::entry::{LogEntry, Operation, RecordKey, WritePosition};
 use pallas_wire::attachment::{Attachment, get_progress_id, is_progress_key};
-use pallas_wire::collection::{ATTACHMENT_COLLECTION, CHUNK_COLLECTION, get_owning_collection, is_reserved_collection};
+use pallas_wire::collection::{
+    ATTACHMENT_COLLECTION, CHUNK_COLLECTION, PLACEHOLDER_COLLECTION, get_owning_collection, is_reserved_collection,
+};
 use pallas_wire::erasure::{BranchPosition, ErasureMarker, ErasureReason, compute_key_digest, hash_key};
 use pallas_wire::simulation::RareState;
 use pallas_wire::write::{AdmittedWrite, Change, Write};
@@ -86,7 +88,9 @@ impl Replay {
         // A record precedes its attachments, and a progress key its chunks.
         for key in keys {
             let is_erased = match &*key.collection {
-                ATTACHMENT_COLLECTION => self.covers_descriptor(run_query, key, &erased_keys)?,
+                ATTACHMENT_COLLECTION | PLACEHOLDER_COLLECTION => {
+                    self.covers_descriptor(run_query, key, &erased_keys)?
+                }
                 CHUNK_COLLECTION if is_progress_key(key) => select_upload(run_query, &mut pending.marker, key)?,
                 CHUNK_COLLECTION => {
                     let upload = RecordKey { collection: CHUNK_COLLECTION.into(), id: get_progress_id(key).into() };

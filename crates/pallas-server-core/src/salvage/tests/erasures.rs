@@ -178,6 +178,24 @@ fn an_erasure_removes_only_its_record_from_a_salvaged_batch() {
 }
 
 #[test]
+fn a_salvaged_survey_keeps_a_placeholder_that_follows_the_erasure() {
+    let create_placeholder = |upload_id| {
+        let photo = create_photo(upload_id);
+        photo.create_change(photo.key.create_placeholder_key())
+    };
+    let mut log = TestLog::default();
+    log.save_changes(vec![create_placeholder("old")]);
+    log.save_changes(ErasureMarker::create_changes("marker".into(), ErasureReason::Record, &[create_key("1")]));
+    let (mut branch, fork_position) = (log.clone(), log.get_position());
+    branch.run_survey();
+    log.save_changes(vec![create_placeholder("new")]);
+
+    salvage_branch(&mut log, &branch, fork_position);
+
+    assert!(log.has_text(r#""upload_id":"new""#));
+}
+
+#[test]
 fn the_salvaged_completion_of_an_erased_upload_has_no_effect() {
     let (mut log, mut branch, fork_position) = create_fork();
     let mut changes = Vec::from(crate::erasure::test_log::create_photo_changes("late"));
