@@ -39,9 +39,34 @@ Share of rebuilds that start at once, from `pallas-placement-sim --devices 150 -
 In that run the stable devices had fewer fragments of a photo, and with five of them `pallas check` passed in 215 samples
 instead of 493. They now have as many as of records, and only the other devices have fewer.
 
-One run of 40 s of `scenarios/photo-uploads.toml` on an overloaded host: other writes were saved in 143 ms (p50) and 612 ms (p99).
-The link carried 1.1 of the 5 photos a second, and the others waited. On that site of 150 devices k is 12 and n is 39, so a
-byte crosses the link 4.2 times, and about 4.6 times with headers and losses. With k = 24 it is 3.75 times (computed).
+On a site of 150 devices k is 12, and the extra fragments of a low k made n 39, so a byte crossed the link 4.25 times. A limit of n = 3k makes that 4.0, and with
+k = 24 it is 3.75 (computed, without the tenth that headers and losses add). In the command above, `--attachment-expansion 2.57` gives that n, and the same three shares.
+
+`scenarios/photo-uploads.toml` offers 5 photos a second beside the peak load:
+
+| Machine | p99 of the other writes | Photos saved in 60 s |
+|---|--:|--:|
+| Idle, one seed | 726 ms | 78 of 309 |
+| Shared, three seeds on two builds | 618, 785, 813 ms | 70 to 88 of about 290 |
+
+A fourth run on the shared machine gave 23 s, while its load generator was 1.9 s late. All photos would need 4 MB/s, two thirds of the airtime, and the requests take over half.
+So at most 3 a second fit, and the others wait on their devices. In its first 30 s a run placed under 1 a second at 60% airtime, and later over 2 at 90%. The slow start is not examined.
+
+## What stricter checks found
+
+The simulator first exempted the attachments of erasable records from most checks, and took the product's index of erasures as its oracle. It now judges them like
+records, by their keys, and `--uploads` gives every seed uploads. That found these bugs:
+
+| Bug | Fix |
+|---|---|
+| A survey's marker erased an attachment that was saved between its plan and its write | The marker has the versions of the descriptors as preconditions |
+| The salvaged completion of an erased upload was reported as applied | The deletion of a placeholder belongs to its record |
+| A salvaged survey erased the placeholder of a later upload | A placeholder is judged like a descriptor |
+| An adoption published a descriptor while its chunk was being placed | No salvaged write overtakes one that waits for content |
+
+Its oracles also lacked content: they counted unsealed stripes as garbage, cut off their holders, and required the salvage of destroyed ones. Rule A2 allows no deletion at all
+once the check compares the holder, so its one earlier failure was probably a fragment that had timed out, under the id of its replacement. Rule B3 counts a write of up to 4 kB as a record,
+so the check of shortages does too, but only while one is pending.
 
 ## Limits
 

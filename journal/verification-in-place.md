@@ -55,13 +55,44 @@ pull. Otherwise the first seconds of a rebuild, with few devices connected, woul
 | Change | Idle | 300 writes and 300 reads a second |
 |---|--:|--:|
 | Class shares, and 32 MB in flight instead of 16 stripes | 3.2 MB/s | 1.2 MB/s |
-| Stripes in the order of their holder group, and the turns of a backlog on an idle link | 4.6 MB/s | |
+| Stripes in the order of their holder group | 3.2 MB/s | 1.1 MB/s |
+| And the turns of a backlog on an idle link | 4.5 MB/s | |
+| Target | 5.3 MB/s | 1.3 MB/s |
 
-The two changes of the second row were not measured apart, and **only the first is in the product**. The second was not measured with the slots of
-hidden stations, which came later. To repeat it, run `git apply -3 experiments/copy-share/idle-link.patch`, and then the scenario with its options for an idle site.
-On the idle link, the copy's own turns of 20 ms caused the queue to which its class yields. The best
-10 s with both carry 42 Mbit/s, like a rebuild, and the worst 33. At peak load the requests alone take over half of the airtime, and with the copy it is 86 to 89%.
-In a run with the load, the p99 time to saved during the copy was 1.8 s, on a machine that also gave 1.3 s before the fault.
+On the idle link, the copy's own turns of 20 ms caused the queue to which its class yields. The long turns end at 20 requests a second, while a higher
+class waits, and among hidden stations. The slowest of 88 writes during that copy took 0.9 s.
+
+What stands in the way: the idle copy keeps 93% of the airtime busy, and its best 10 s carry 5.0 MB/s. A rebuild, which has the link to itself, reaches
+5.2 MB/s, so 85% needs cheaper bursts. At peak load the requests alone take over half of the airtime, and with the copy it is 86 to 89%. The p99 time to saved
+is then 0.96 to 1.3 s on an idle machine, so the copy cannot have more without missing that target further.
+
+### A class of its own
+
+The copy first shared the class of uploads, and the camp did not settle. The pull polls the link before the service does, so it took each turn of a share
+that hidden stations had cut to its minimum. An upload in the default order then blocked its device's outbox until the copy ended.
+
+| `camp.toml --scale 0.05`, about 200 s after the spare's start | Pending writes on connected devices | The busiest device |
+|---|--:|--:|
+| One class | 6,909, and growing | 2,186 |
+| The copy below uploads, with 5% of its own | 181 | 28 |
+
+The copy got about 0.6 MB/s there, so 6 GB take hours on that link. An upload in the default order can still hold its device's records for over 10 s.
+Giving it the class of a backlog is not tried: the server does not know which content an outbox waits for.
+
+### The camp's ratio
+
+The camp is ready after 164 to 168 s, 1.55 times its limit. The pull carries 8.3 MB/s of 11.25 under `records`, with the server 58% busy, and 8.4 MB/s under `full`, with
+21%. So the link sets the rate, which alone gives 1.35. At a twentieth of the size, ready takes 26 s for 6 s of transfer: the other 20 s are 700 handshakes, the tail and
+the first saves. The 48 s of "handshakes, tail and manifest" are no wait. The lab ends that phase when the whole manifest is read, and 371 MB had arrived by then.
+
+## Small imported photos
+
+An import left each chunk below 64 kB in the blocks of records, which no policy defers. With photos of 40 kB on average that was 72% of their bytes, and a spare pulled
+3 of 4 GB before it served. From level 5, building a block moves its chunks above 4 kB into packs of 256 KiB. With 600 MB of such photos, the spare then pulled 19.8 MB,
+and served 10 s after its election, as with 300 MB of large ones. Older blocks gain this with their next merge. The extra time with 100,000 stripes is calculated
+above, at 3.3 s of the link, and not measured.
+
+## Order and reads
 
 The order is by the margin on the connected, confirmed holders, measured again in slices. The server's scrub used to ask for remote stripes too, as if a read
 needed them, which would have overridden that order.
@@ -71,8 +102,8 @@ shortened 20 downloads only from about 60 s to 57 s at peak load. Granting them 
 
 ## Simulation
 
-Of 1,000 seeds with `--erasures`, 70 verified attachments in place, 18 met a wrong digest, and 61 lost a server during its copy. 25 merged, 13 erased, 3 had a store
-damaged and 3 a flood during one. None broke a rule of partial copies. At first almost no copy was partial, because the spare had been a standby and prefetched everything.
+Of 300 seeds with `--uploads --erasures --floods`, 72 verified attachments in place, 18 met a wrong digest, and 61 lost a server during its copy. 37 merged, 40 erased, 12 had a store
+damaged and 8 a flood during one. None broke a rule of partial copies. At first almost no copy was partial, because the spare had been a standby and prefetched everything.
 A mutation that accepts every digest fails only about 1 seed in 300, so the listed one drops the margin instead.
 
 ## Limits
