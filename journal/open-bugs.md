@@ -31,8 +31,8 @@ these by reading or saw them once, and none has a test.
 - If a site is too full for the origins of a restored tail, and its server dies after the first seal, that tail keeps its wrong outcomes.
 - When a rebuild frees an older copy on a full disk, `has_safe_margin` trusts holders whose fragments of records have silent damage.
 - A drill passes on a deposed server with nothing sealed. A former primary's export may include discarded batches.
-- With `--erasures`, the simulator's seed 2285 once failed rule A2. That check now lets any holder's fragment go down to k + f, and the check of erased chunks accepts an erasure of any record. Both are weaker than their reasons need.
-- The simulator judges uploads less strictly than records. `checks/history.rs` skips the checks of duplicates, of false losses and of rule I4 for all writes of attachments, although only the server's own need that. It checks rules A1 and A4 only before a forced recovery, and accepts a cancelled write's original without a crash. `checks/erasure.rs` takes the product's `ErasureIndex` as its oracle for attachments.
+- In 4 of 300 simulator seeds with `--uploads --erasures --floods`, a salvaged marker erases an upload or a rejected edit that was made after that erasure. In the three that were read, the record had been erased twice, and the author knew only of the first marker. Whether rule E7 or the check is wrong is not decided.
+- If the write of a cancellation does not fit into the outbox, the placeholder of a background upload stays until the name is written again.
 - After many revocations, a write and its seal cost seven voters 43 kB instead of 18 kB in one of three runs, on a loaded machine.
 
 No fix was tried for these known issues:
