@@ -94,6 +94,8 @@ const MAX_UNAPPLIED_BATCHES: usize = 64;
 const STARTUP_AIRTIME_PER_DEVICE: Duration = Duration::from_micros(4_500);
 /// A slow device counts as its relative cost to this power, because a channel access costs the same at any rate.
 const STARTUP_COST_EXPONENT: f64 = 0.8;
+/// Hidden stations have only the windows of frames for that.
+const HIDDEN_STARTUP_MULTIPLE: u32 = 3;
 const MAX_STARTUP_DURATION: Duration = Duration::from_secs(8);
 
 /// A saved batch that the record store is applying.
@@ -164,7 +166,8 @@ impl Service {
         let base_cost = context.link.costs.base_cost();
         let costs = context.sessions.keys().map(|&connection| context.get_link_cost(connection).max(base_cost));
         let device_weight = costs.map(|cost| cost.get_ratio(base_cost).powf(STARTUP_COST_EXPONENT)).sum();
-        let startup_duration = MAX_STARTUP_DURATION.min(STARTUP_AIRTIME_PER_DEVICE.mul_f64(device_weight));
+        let multiple = if context.link.has_hidden_stations(context.now) { HIDDEN_STARTUP_MULTIPLE } else { 1 };
+        let startup_duration = MAX_STARTUP_DURATION.min(STARTUP_AIRTIME_PER_DEVICE.mul_f64(device_weight) * multiple);
         let mut admission = Admission::new(last_writes, erasures, !value.loss_reports.is_empty());
         admission.enrolments = Enrolments::new(enrolments);
         admission.queues.set_record_gate(context.archive.has_remote_blocks());
