@@ -13,3 +13,53 @@ each second, and 12 succeeded. The server measured a device by the delays of its
 | Delays of uplink packets, as before | Needs two slots and three short packets for each device: 34 s for 420 devices in a calendar that does not jam |
 | The host reports its link speed | Not built. iOS has no such call, and the lab would report the truth, which no phone does |
 | Five full packets on the downlink, whose arrivals the device measures | Chosen. Every station hears the access point, so it needs no slot. It takes 1.3 ms for a fast device, and 1.7 s for all of `adverse` |
+
+The device sends its result with every packet, so a spare needs no probes. A probe follows six late long packets of a device, and all devices get one
+when the pace starts or three have become slow. This replaced the estimate from uplink delays. It assumes that the uplink is about as fast as the downlink,
+which the lab cannot vary; a device with four unanswered retries uses slots whatever its probe said.
+
+Figures are single runs of the virtual site unless they say real. *Slow* is `adverse` with 420 devices and three hidden groups; *fast* has only the groups.
+
+## Service
+
+Each row adds to the one above, at 600 requests a second. *Unanswered* counts the requests of a period of 20 s that had no answer 15 s after the last.
+
+| Step | Slow: unanswered | Quorum | Fast: p99, ms | What the log showed next |
+|---|--:|---|--:|---|
+| Before | 1,843 to 4,527 | Lost twice | 2,146 | |
+| Rate probes | 1,918 to 5,976 | Lost | 1,872 | A repeated packet of the window met the first slot, that the next slot, and the last one the next window |
+| Frames of 200 ms with slow devices; the server's packets before and after the slots; frames at once on conclusive evidence | 636 to 1,867 | Lost for 4 s | 573 to 1,576 | The server's time was full, so rounds took up to four frames and caused a second pace |
+| The server's packets also fill the guards; rounds overtake replies; one slot in a collapsing frame; any segment proves a voter's contact; longer pings | 354 to 541 | Kept | 530 | Fast devices with two retries took slots of 5 ms |
+| Those trust their probe; several segments take a slot; only a full downlink counts as a queue | 63 to 85 | Kept | | |
+| Slots of up to 54 ms for slow devices | 46 to 78 | Kept | 534 | |
+
+**Conclusive evidence.** A hidden cell loses 35 to 60% of its packets while 10 to 25% wait over 60 ms. A clean cell at 2,500 requests a second lost 16% and
+queued 35%, and `adverse` 15% and 15 to 26%. The first rule still gave `adverse` a verdict of ten minutes in one run of three, so that lifetime needs five times the evidence.
+
+## Rebuild
+
+100 MB; seconds until serving and ready.
+
+| Step | Slow | Fast | What the log showed next |
+|---|--:|--:|---|
+| Before | 89, and the drain did not end | 29.9, 36.6 | |
+| The steps above | 58, 69 | 31.7, 40.8 | Handshakes and bursts destroyed each other for 30 s |
+| No turns until the fast devices have connected; slots for later handshakes | 66, 83 | 32.0, 39.3 | Probes for the dead server's address, and the tail's turns of unknown size, met the slots |
+| Those probes pass the gate; no turn is granted behind one of unknown size | 57 to 65, 72 to 82 | 30.0, 43.7 | Turns were granted before the slots of their frame; a failed handshake retransmitted outside any slot |
+| Both fixed, and no turn is granted while two overlap | 43 to 45, 60 to 64 | 29.8, 38.2 | One stray packet still destroyed all slow handshakes of a frame |
+| Slow devices connect after the fast ones, a few at a time and without slots | 45 to 46, 57 to 59 | | The pull starts after 15 s, but then carries 4.1 MB/s instead of 3 |
+
+At 15 Mbit/s and 250 MB, the copy of the tail (rule S6) in turns served after 198.8 s instead of 202.9. It was needless: two members were gone, but ten had listed every batch,
+and the rule needs eight. Counting the inventories gave 186.1 s.
+
+## What failed, and wrong guesses
+
+- **Keeping the server's packets out of all slots.** Slots use a third of their time, and the server lacked the rest: a p50 of 3.2 s without any collision.
+- **Pacing QUIC's datagrams in a restore.** The server repeated what they acknowledged, and each window had 70 of them.
+- **Repeating slow devices' dial requests every 300 ms.** All handshakes took 2 s longer, and no more slow devices connected.
+- The admission of dials and the link's state were locked in both orders, which hung about one start of a server in 70. One thread of virtual time cannot show that.
+- The lab delivers the packets of a dozing phone at once, so a short packet wakes it before its probe. That was found by reading, and its gain was not measured alone.
+
+## Results, and what stands in the way
+
+RESULTS
