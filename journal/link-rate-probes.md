@@ -62,4 +62,4 @@ and the rule needs eight. Counting the inventories gave 186.1 s.
 
 ## Results, and what stands in the way
 
-RESULTS
+[link-slots.md](link-slots.md) has the earlier figures.

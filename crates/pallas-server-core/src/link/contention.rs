@@ -60,6 +60,7 @@ pub(super) struct SiteShape {
     pub cell_device_count: usize,
     pub is_crowded: bool,
     pub is_restoring: bool,
+    pub has_slow_devices: bool,
 }
 
 #[derive(Default)]
@@ -158,7 +159,12 @@ impl Contention {
             self.verdict_lifetime = lifetime.clamp(MIN_VERDICT_LIFETIME, MAX_VERDICT_LIFETIME);
         }
         self.conclusive_count = if was_pacing { self.conclusive_count } else { 0 } + u32::from(is_conclusive);
-        if is_conclusive && self.conclusive_count >= LASTING_EVIDENCE_COUNT {
+        // A small site yields little evidence and causes no overload, and its slow devices would collapse in each trial.
+        let is_fragile = is_hidden && site.has_slow_devices && !site.is_crowded;
+        if (is_conclusive && self.conclusive_count >= LASTING_EVIDENCE_COUNT)
+            || (is_fragile && self.verdict_lifetime < CONCLUSIVE_VERDICT_LIFETIME)
+        {
+            has_evidence = true;
             self.verdict_lifetime = self.verdict_lifetime.max(CONCLUSIVE_VERDICT_LIFETIME);
         } else if is_hinted {
             self.verdict_lifetime = HINTED_VERDICT_LIFETIME;
@@ -176,7 +182,8 @@ mod tests {
     use super::*;
 
     const CELLS: [CellId; 2] = [CellId::Frequency(2412), CellId::Frequency(2437)];
-    const SITE: SiteShape = SiteShape { cell_device_count: 400, is_crowded: false, is_restoring: false };
+    const SITE: SiteShape =
+        SiteShape { cell_device_count: 400, is_crowded: false, is_restoring: false, has_slow_devices: false };
     const CLEAN: PacketCounts = PacketCounts { total: 100, lost: 2, late: 0, queued: 0 };
     const COLLAPSING: PacketCounts = PacketCounts { total: 100, lost: 30, late: 40, queued: 30 };
 
@@ -234,5 +241,13 @@ mod tests {
             contention.has_hidden_stations(Instant(CONCLUSIVE_VERDICT_LIFETIME))
         });
         assert_eq!(verdicts, [true, false, false]);
+    }
+
+    #[test]
+    fn the_verdict_of_a_small_site_lasts_once_it_has_slow_devices() {
+        let mut contention = Contention::default();
+        let now = record_seconds(&mut contention, 0..1, [COLLAPSING, CLEAN]);
+        contention.record_load(now, &LinkLoad::default(), SiteShape { has_slow_devices: true, ..SITE });
+        assert!(contention.has_hidden_stations(now + CONCLUSIVE_VERDICT_LIFETIME / 2));
     }
 }

@@ -154,6 +154,7 @@ impl Link {
             cell_device_count: scheduler.count_devices() / scheduler.get_cells().count_cells(),
             is_crowded: scheduler.count_devices() >= MIN_CROWDED_DEVICES,
             is_restoring: scheduler.is_restoring,
+            has_slow_devices: self.costs.has_slow_reports(),
         };
         self.contention.record_load(now, &load, site);
         scheduler.set_hidden_stations(self.contention.has_hidden_stations(now));
