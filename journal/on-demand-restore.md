@@ -36,9 +36,39 @@ The second run also sent its requests unordered. A stripe still has 96 fragments
 up to 36 stable devices keeps its placement, which already gives each of them several fragments. The pause after a round grows with its holders, so a site
 without common holders gets slow misses instead of a collapsed link.
 
+## At 20 GB
+
+One run of `scenarios/on-demand.toml` on an idle machine, before the rounds of the tail were batched. The reference under `full` stored 338 MB, and was ready after 71 s.
+
+| From the spare's start | Measured | Target |
+|---|--:|--:|
+| Ready; searches | 18.7 s; 16.9 s | 18 s |
+| Backlog drained | 31 s | 55 s |
+| p99 to saved and of reads during the copy | 1.32 s, 1.29 s | 1 s |
+| Complete copy | 359 s | 600 s |
+| Stored size | 373 MB, +10.5% | +12% |
+
+The spare pulls 47 MB before it serves, which takes 11 s. During the copy the airtime is 90%. The copy has time to spare, so a lower share for it is the next thing to try for the p99.
+
+In a shortened `departing-holders.toml` at `--scale 0.1`, the voters left with the holders, so the site stopped, as it would under any policy. The second spare
+was ready 24 s after they began to return, and the checker found no wrong answer.
+
+## Simulation
+
+Of 600 seeds with `--on-demand`, 278 delayed a write for its records, and none failed. No seed gives up a range, so only the archive's tests cover that.
+A later search for the last schema change once pulled every block before service. Nothing failed, so a test now requires those states.
+
+Two seeds with `--on-demand --erasures --rekeys`, of 800, are not explained. Neither involves a remote block.
+
+| Seed | Failure |
+|---|---|
+| 21326, at commit db138b06 | After a device's space has shrunk, the rekey of one segment never ends |
+| 21339, in an earlier build; it passes at db138b06 | The server verified an attachment in place on five holders, one of them a clone and one with a lost file. The checker counted fewer |
+
 ## Limits
 
 - A query has no budget of cold bytes. A large subscription or total fetches all its sections, at the urgency of a backlog or a read.
+- The change feed, conflicts and a receipt without its keys pull whole stripes, one at a time. So does a restore for each block with a schema.
 - A holder reads and checks a whole fragment, about 20 kB, for each range.
 - Any connected holder counts toward the margin, also a phone that is about to sleep. The copy takes the link once the margin falls.
 - A range has no tag for each fragment, so a wrong one costs the pull of its stripe.

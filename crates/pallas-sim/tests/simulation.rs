@@ -2,6 +2,7 @@
 
 use pallas_sim::campaign::{run_seed, run_seeds};
 use pallas_sim::{Counter, Options, Situation};
+use pallas_wire::simulation::RareState;
 
 #[test]
 fn the_quick_set_has_no_violation() {
@@ -22,6 +23,16 @@ fn carriers_cause_no_violation_with_erasures_and_forced_recoveries() {
     assert_eq!(report.violations, [].into());
     for situation in [Situation::TeamDeliveredByCarrier, Situation::CopiesTampered, Situation::CredentialRenewed] {
         assert!(report.occurrences.contains_key(&Counter::Site(situation)), "{situation:?} occurs in no seed");
+    }
+}
+
+#[test]
+fn partial_copies_of_records_cause_no_violation() {
+    let options = Options { is_on_demand_forced: true, ..Options::default() };
+    let report = run_seeds(20_240..20_280, |seed| run_seed(seed, options));
+    assert_eq!(report.violations, [].into());
+    for state in [RareState::SectionFetched, RareState::WriteAwaitedRecords] {
+        assert!(report.occurrences.contains_key(&Counter::Protocol(state)), "{state:?} occurs in no seed");
     }
 }
 

@@ -146,8 +146,8 @@ impl Admission {
         self.informed_outboxes.retain_writes(|write_id| self.receipt_sources.contains_key(write_id));
     }
 
-    /// Leaves out the sources whose write waits for its content or its records, or as bulk data for space: that delays no other, and the
-    /// status reports a shortage.
+    /// Leaves out the sources whose write waits for its content or its records, or as bulk data for space: that
+    /// delays no other, and the status reports a shortage.
     pub fn has_unanswered_offers(&self) -> bool {
         let bulk_count = self.waiting.values().filter(|demand| demand.is_bulk()).count();
         self.queues.source_count()
