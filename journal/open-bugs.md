@@ -33,6 +33,7 @@ these by reading or saw them once, and none has a test.
 - A drill passes on a deposed server with nothing sealed. A former primary's export may include discarded batches.
 - In 4 of 300 simulator seeds with `--uploads --erasures --floods`, a salvaged marker erases an upload or a rejected edit that was made after that erasure. In the three that were read, the record had been erased twice, and the author knew only of the first marker. Whether rule E7 or the check is wrong is not decided.
 - If the write of a cancellation does not fit into the outbox, the placeholder of a background upload stays until the name is written again.
+- Two simulator seeds with `--on-demand --erasures --rekeys` are [not explained](on-demand-restore.md#simulation): a rekey that never ends, and an attachment whose verified margin the checker disputes.
 - After many revocations, a write and its seal cost seven voters 43 kB instead of 18 kB in one of three runs, on a loaded machine.
 
 No fix was tried for these known issues:
