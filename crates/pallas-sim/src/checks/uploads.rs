@@ -34,8 +34,8 @@ pub(crate) struct IssuedUpload {
 pub(crate) struct UploadMonitor {
     /// By upload id.
     pub issued: BTreeMap<String, IssuedUpload>,
-    /// The write that each cancellation has appended, by upload id.
-    pub cancellations: BTreeMap<String, WriteId>,
+    /// The write that each cancellation has appended, by upload id, or `None` if the outbox had no space for it.
+    pub cancellations: BTreeMap<String, Option<WriteId>>,
     /// The stripe of content that each saved write names in the log of each branch.
     pub named_stripes: BTreeMap<(BranchId, WriteId), Arc<Stripe>>,
     /// The keys of the chunks in each stripe of content.
@@ -87,7 +87,7 @@ impl UploadMonitor {
             is_whole,
             format_args!("upload {upload_id} is published without a chunk"),
         );
-        let is_cancelled = self.cancellations.get(upload_id).is_some_and(|&deletion| is_accepted(deletion));
+        let is_cancelled = self.cancellations.get(upload_id).is_some_and(|deletion| deletion.is_some_and(&is_accepted));
         environment.require(
             Check::Rule("A4"),
             !is_cancelled,
@@ -107,6 +107,7 @@ impl UploadMonitor {
     }
 
     /// Iterates over the background uploads whose placeholders `log` has, but neither their completions nor their ends.
+    /// A device with a full outbox cancels an upload without logging that.
     pub fn iter_unfinished<'a>(&'a self, log: &'a [LogEntry]) -> impl Iterator<Item = &'a IssuedUpload> {
         self.issued.values().filter(|upload| {
             let key = upload.attachment.create_progress_key();
@@ -114,7 +115,9 @@ impl UploadMonitor {
                 entry.key == key
                     && Attachment::parse(&key, &entry.value).is_none_or(|state| state.size == upload.attachment.size)
             };
-            log.iter().any(|entry| Some(entry.write_id) == upload.placeholder) && !log.iter().any(is_end)
+            log.iter().any(|entry| Some(entry.write_id) == upload.placeholder)
+                && !log.iter().any(is_end)
+                && self.cancellations.get(&upload.attachment.upload_id) != Some(&None)
         })
     }
 }

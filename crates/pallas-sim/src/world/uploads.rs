@@ -115,7 +115,8 @@ impl World {
             let previous_count = machine.get_status().outbox_write_count;
             let result = ClientError::split_storage_error(machine.cancel_upload(storage, &upload_id, TIME_MS))?;
             let has_deletion = result.is_ok() && machine.get_status().outbox_write_count > previous_count;
-            Ok(list_pending_upload_writes(machine, storage)?.pop().filter(|_| has_deletion).map(|write| write.id))
+            let deletion = list_pending_upload_writes(machine, storage)?.pop().filter(|_| has_deletion);
+            Ok(result.ok().map(|()| deletion.map(|write| write.id)))
         });
         self.history.uploads.cancellations.extend(deletion.flatten().map(|write_id| (upload_id, write_id)));
     }
