@@ -27,6 +27,8 @@ struct Team {
     /// As the others see each device.
     peers: Vec<Peer>,
     time_ms: i64,
+    /// Each device's wall clock in `exchange_writes` is `time_ms` plus its offset.
+    clock_offsets_ms: Vec<i64>,
 }
 
 impl Team {
@@ -43,7 +45,8 @@ impl Team {
             device.disconnect();
             device
         });
-        Self { devices: devices.collect(), peers: (0..device_count).map(create_peer).collect(), time_ms: 1000 }
+        let peers = (0..device_count).map(create_peer).collect();
+        Self { devices: devices.collect(), peers, time_ms: 1000, clock_offsets_ms: vec![0; device_count] }
     }
 
     fn submit_change(&mut self, index: usize, change: Change) {
@@ -67,7 +70,7 @@ impl Team {
         for sender in (0..self.devices.len()).cycle().take(100) {
             let device = &mut self.devices[sender];
             device.now = device.now + std::time::Duration::from_secs(1);
-            device.client.set_clocks(device.now, self.time_ms);
+            device.client.set_clocks(device.now, self.time_ms + self.clock_offsets_ms[sender]);
             device.take_requests();
             let (messages, _) = device.client.collect_provisional_messages(device.now, &mut device.storage, 1).unwrap();
             for (ConnectionId(receiver), message) in messages {
@@ -269,6 +272,40 @@ fn a_device_that_was_killed_at_the_site_adds_the_increments_that_its_peers_made_
 
     let record = team.read_view(1, "ors").unwrap();
     assert_eq!((&record.value[..], record.peer_changes[0].uncertain_count), (&br#"{"count":108}"#[..], 1));
+}
+
+/// Returns a record of count 10 whose increment by -1 is saved but still pending on its author. The reader's wall clock
+/// advances by an extra `clock_jump_ms` between its last session and its first exchange with that author.
+fn read_delivered_increment(clock_jump_ms: i64) -> Value {
+    let mut team = Team::create(2, &[create_change("ors", Operation::Put, json!({"count": 10}))]);
+    team.submit_write(0, "ors", Operation::Increment, json!({"count": -1}));
+    let delivered = team.devices[0].client.list_writes(&team.devices[0].storage, Default::default(), None, 1).unwrap();
+    let reader = &mut team.devices[1];
+    reader.server.save_write(delivered.items[0].write.clone(), "phone-0");
+    reader.now = reader.now + std::time::Duration::from_secs(60);
+    reader.client.set_clocks(reader.now, 60_000);
+    reader.connect();
+    reader.exchange_messages();
+    reader.disconnect();
+    reader.now = reader.now + std::time::Duration::from_secs(60);
+    (team.time_ms, team.clock_offsets_ms[1]) = (120_000, clock_jump_ms);
+
+    team.exchange_writes();
+
+    assert_eq!(team.count_rows(1), 1, "the reader must have received the pending write");
+    team.read_record(1, "ors")
+}
+
+#[test]
+fn a_delivered_increment_counts_once() {
+    assert_eq!(read_delivered_increment(0), json!({"count": 9}));
+}
+
+/// Known issue: the jump inflates `position_age_ms`, so the author considers its write newer than the reader's position.
+#[test]
+#[should_panic(expected = "the increment must count once")]
+fn a_delivered_increment_counts_once_after_a_clock_jump() {
+    assert_eq!(read_delivered_increment(3_600_000), json!({"count": 9}), "the increment must count once");
 }
 
 #[test]
