@@ -21,7 +21,9 @@ const DECODING_DELAY: Duration = Duration::from_secs(if cfg!(test) { 3600 } else
 
 /// A block is decoded at once when reads have decoded this share of its size, as those of a long drain soon have.
 const HOT_BLOCK_SHARE: f64 = 0.5;
-const HOT_BLOCK_CHECK_INTERVAL: Duration = Duration::from_secs(if cfg!(test) { 3600 } else { 1 });
+const HOT_BLOCK_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// The unit tests decode blocks themselves, and count on the others staying compact.
+const DECODES_HOT_BLOCKS: bool = !cfg!(test);
 
 /// The view switches to the decoded forms after this many blocks. Each switch opens all blocks again.
 const BLOCKS_PER_SWITCH: usize = 16;
@@ -61,7 +63,8 @@ fn serve_requests(shared: &SharedState, requests: &Receiver<()>) {
     let (mut prefetcher, mut compact_blocks, mut decoding_start) =
         (IndexPrefetcher::default(), Vec::new(), Instant::now());
     loop {
-        let (is_idle, is_next_hot) = (compact_blocks.is_empty(), move_hot_block_to_end(shared, &mut compact_blocks));
+        let is_idle = compact_blocks.is_empty();
+        let is_next_hot = DECODES_HOT_BLOCKS && move_hot_block_to_end(shared, &mut compact_blocks);
         let delay = if is_next_hot { Duration::ZERO } else { decoding_start.saturating_duration_since(Instant::now()) };
         let timeout = if is_idle { Duration::MAX } else { delay.min(HOT_BLOCK_CHECK_INTERVAL) };
         let result = match requests.recv_timeout(timeout) {

@@ -57,7 +57,10 @@ fn answers_are_the_same_before_and_after_compact_blocks_are_decoded() {
 
 #[test]
 fn a_block_is_hot_after_reads_of_its_records_but_not_after_a_scan() {
-    let fixture = create_large_segment();
+    let mut fixture = create_large_segment();
+    // After an ingest, the maintenance thread reads each block for index definitions, which would count too.
+    fixture.reopen_store();
+    fixture.store.install_segments(&fixture.listings).unwrap();
     let (shared, view) = (&fixture.store.shared, fixture.store.shared.get_view());
     let mut compact_blocks = list_compact_blocks(shared);
     assert!(view.segments[0].list_blocks().flat_map(|block| block.scan_all()).all(|entry| entry.is_ok()));
