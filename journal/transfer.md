@@ -43,3 +43,13 @@ rekey. The address is signed by a server, so headquarters is not involved. A sit
 stolen server could sign an address, which is why the manual says to take it from that site's staff.
 
 The import is a bulk load, for the reasons in [undo.md](undo.md).
+
+## Measurements
+
+Each patient has 100 edits, 20 visits and 10 photos of 300 kB. Eight devices a site on loopback, release build, one run
+each, on a machine that was shared and overloaded. On Wi-Fi, placing the photos on the devices takes longer.
+
+| Patients | File | Export | Import | Longest wait of a device's write | Repeat | Import of the return, with a conflict each |
+|--:|--:|--:|--:|--:|--:|--:|
+| 3 | 9 MB | 0.1 s | 1.0 s | 0.8 s | 0.1 s | 0.3 s |
+| 30 | 90 MB | 0.9 s | 12 s | 1.5 s | 1.7 s | 3.8 s |

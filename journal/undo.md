@@ -32,6 +32,26 @@ first run's value: nothing recorded its undo. An empty `patch` now does.
 | Option | Verdict |
 |---|---|
 | Conditional writes through the tail | Rejected on paper. Each race with a device lists a conflict that nobody made, and one with an erasure logs the erased value |
-| **A bulk load,** which reads the histories while no other write is saved | Chosen. It has no race, and a commit is atomic. The devices' writes wait, so a first pass without the load finds the records that need a write |
+| **A bulk load,** which reads the histories while no other write is saved | Chosen. It has no race, and a commit is atomic. The devices' writes wait, so the records are decided before it opens, and again only if their versions have changed |
 
 The selection scans every block of its collections, without attachments' bytes, because no index orders the devices' clocks.
+
+## Measurements
+
+Cards of 0.8 kB, four times as many as the script overwrote, and a later edit of 26% of those. Eight devices on loopback,
+release build, one run each, on a machine that was shared and overloaded. Every card was compared with the expected one.
+
+| Overwritten cards | Dry run | Undo | Longest wait of a device's write | Repeat | Resolving the conflicts |
+|--:|--:|--:|--:|--:|--:|
+| 5,000 | 0.3 s | 1.0 s | 0.8 s | 0.1 s | 0.2 s |
+| 50,000 | 4.8 s | 14 s | 3.3 s | 4.1 s | 6.7 s |
+
+In the `dev` profile, at 50,000 cards, one commit of up to 192 MB made the devices wait 40 s, and commits of 8 MB 6.6 s. The
+price is that a large undo is atomic only for each commit.
+
+Each write after the first selected one costs time in proportion to its record's size. 100 later patches of a record with
+300,000 members took 247 s, when each record was still decided twice. Replaying only the members that a patch names would
+remove that, and is not built.
+
+Undoing the creation of 20,000 records took 22 s (release) when the commit read each history by itself, and 10 s (`dev`)
+with one request for many.

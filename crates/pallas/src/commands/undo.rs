@@ -123,11 +123,17 @@ impl UndoArguments {
         let author = std::sync::Arc::<str>::from(format_author(get_device(selection), from?, to?));
         let mut load = BulkLoad::open(&self.selection.data_dir)?;
         let summaries = load.server.summarize_records(decisions.iter().map(|(key, _)| key.clone()).collect())?;
-        for ((key, mut decision), summary) in decisions.into_iter().zip(summaries) {
-            if !decision.is_current(summary.version) {
-                let history = load.server.read_histories(vec![key])?.remove(0);
-                decision = decide_record(&mut load.server, &history, selection)?;
+        let (mut current, mut outdated_keys) = (Vec::new(), Vec::new());
+        for ((key, decision), summary) in decisions.into_iter().zip(summaries) {
+            if decision.is_current(summary.version) { current.push(decision) } else { outdated_keys.push(key) }
+        }
+        let mut outdated_keys = &outdated_keys[..];
+        while !outdated_keys.is_empty() {
+            for (_, history) in take_histories(&mut load.server, &mut outdated_keys)? {
+                current.push(decide_record(&mut load.server, &history, selection)?);
             }
+        }
+        for decision in current {
             report.changed_records += usize::from(!decision.reverted.is_empty());
             report.undecided.extend(decision.undecided);
             if let Some(change) = decision.change {
