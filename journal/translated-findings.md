@@ -28,3 +28,8 @@ one tablet by name.
   `fluent-langneg` does the matching.
 
 The translations are a model's, and each page says so.
+
+## Measurements
+
+Rendering the page that lists every device took 6 to 8 ms for 1,000 devices and 68 to 83 ms for 10,000, in English and
+Arabic, with the `dev` profile on a shared machine. The ordinary page lists 30.
