@@ -340,9 +340,10 @@ impl Gate {
         time + self.pace.mul_f64(if byte_count >= FULL_REQUEST_BYTES { share / 4.0 } else { share })
     }
 
-    /// Returns the least time between two datagrams of QUIC, which repeats its probes far too soon for a collapsing cell.
-    pub fn get_datagram_pace(&self) -> Duration {
-        self.pace * u32::from(self.has_slotted_turns())
+    /// Returns the least time after a datagram of QUIC, which repeats its probes far too soon for a collapsing cell.
+    /// A longer one belongs to a transfer, whose packets do not lower the pace again.
+    pub fn get_datagram_pace(&self, byte_count: usize) -> Duration {
+        self.pace * u32::from(self.has_slotted_turns() && byte_count <= MAX_SHORT_PACKET_BYTES)
     }
 
     pub fn record_request(&mut self, now: Instant) {
@@ -395,6 +396,19 @@ mod tests {
         let frame = frame.map(|frame| FrameAdvice { reply: ReplyRule::At(to_device_time(140)), ..frame });
         let (gate, now) = create_gate(GateAdvice { frame, ..GateAdvice::default() });
         assert_eq!(get_send_time_ms(&gate, now, 0), 140);
+    }
+
+    #[test]
+    fn the_pace_holds_back_the_probes_of_quic_but_no_transfer() {
+        let frame = FrameAdvice {
+            window_start: Some(to_device_time(0)),
+            window_ms: 50,
+            period_ms: 100,
+            reply: ReplyRule::InWindow,
+        };
+        let (gate, _) =
+            create_gate(GateAdvice { spacing_ms: 24, pace_ms: 300, frame: Some(frame), ..GateAdvice::default() });
+        assert_eq!([40, 1_400].map(|byte_count| gate.get_datagram_pace(byte_count).as_millis()), [300, 0]);
     }
 
     #[test]

@@ -12,9 +12,8 @@ use super::gate::DeviceTime;
 
 /// A slot starts this much later than planned without meeting the next one.
 const MIN_TOLERANCE: Duration = Duration::from_millis(2);
-/// The first request is repeated after a round trip and this time, which doubles up to the second value.
+/// The first request is repeated after a round trip and this time, which doubles with each further one.
 const FIRST_REQUEST_TIMEOUT: Duration = Duration::from_millis(60);
-const MAX_REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SlotRequest {
@@ -108,10 +107,16 @@ impl Slot {
     }
 
     /// Returns `request` with the count of its failed predecessors.
-    pub fn record_request(&mut self, now: Instant, request: SlotRequest, round_trip: Duration) -> SlotRequest {
+    pub fn record_request(
+        &mut self,
+        now: Instant,
+        request: SlotRequest,
+        round_trip: Duration,
+        max_interval: Duration,
+    ) -> SlotRequest {
         let request = SlotRequest { failure_count: self.failure_count, ..request };
-        let timeout = MAX_REQUEST_TIMEOUT.min(FIRST_REQUEST_TIMEOUT * (1 << self.failure_count.min(8)));
-        (self.request_time, self.failure_count) = (now + round_trip + timeout, self.failure_count.saturating_add(1));
+        let timeout = max_interval.min(round_trip + FIRST_REQUEST_TIMEOUT * (1 << self.failure_count.min(8)));
+        (self.request_time, self.failure_count) = (now + timeout, self.failure_count.saturating_add(1));
         request
     }
 }

@@ -53,7 +53,7 @@ pub enum ExchangeFailure {
     Burst(#[from] BurstFailure),
     #[error("a message cannot be decompressed")]
     CorruptMessage,
-    #[error("{MAX_RETRY_COUNT} retries in a row are unanswered")]
+    #[error("at least {MAX_RETRY_COUNT} retries in a row are unanswered")]
     Unanswered,
     #[error("the server has not confirmed the handshake within {CONFIRMATION_TIMEOUT:?}")]
     Unconfirmed,

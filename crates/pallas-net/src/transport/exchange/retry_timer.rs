@@ -25,6 +25,9 @@ const MAX_OUTDATED_ALLOWANCE: Duration = Duration::from_millis(80);
 const PROBE_COUNT: usize = 3;
 const MAX_RETRIES_WITH_PROBES: u32 = 3;
 const MAX_INTERVAL: Duration = Duration::from_secs(3);
+const MIN_HIDDEN_MAX_INTERVAL: Duration = Duration::from_millis(600);
+/// At the longest pace of a large site this gives [`MAX_INTERVAL`], which an overload needs.
+const HIDDEN_PACE_MULTIPLE: f64 = 1.8;
 /// An older timestamp is not echoed, because a suspended phone's clock may have stopped meanwhile.
 const MAX_ECHO_AGE: Duration = Duration::from_secs(2);
 
@@ -129,6 +132,14 @@ impl RetryTimer {
         if self.is_congested() || self.retry_count > MAX_RETRIES_WITH_PROBES { 0 } else { PROBE_COUNT }
     }
 
+    /// Returns the longest time between two retries. Among hidden stations each is one packet, so a burst of loss takes
+    /// as many retries as it has packets, and only a long pace keeps them far apart.
+    pub fn get_max_interval(&self) -> Duration {
+        self.hidden_pace.map_or(MAX_INTERVAL, |pace| {
+            pace.mul_f64(HIDDEN_PACE_MULTIPLE).clamp(MIN_HIDDEN_MAX_INTERVAL, MAX_INTERVAL)
+        })
+    }
+
     /// Returns the earliest time from `deadline` on at which a retry is allowed.
     pub fn apply_backoff(&self, deadline: Instant) -> Instant {
         let (factor, min_interval) = match self.hidden_pace {
@@ -136,7 +147,8 @@ impl RetryTimer {
             None => (BACKOFF_FACTOR, MIN_BASE_INTERVAL),
         };
         let factor = factor.powi(self.retry_count.min(16) as i32);
-        let interval = (self.estimate_max_round_trip() + MARGIN).max(min_interval).mul_f64(factor).min(MAX_INTERVAL);
+        let interval =
+            (self.estimate_max_round_trip() + MARGIN).max(min_interval).mul_f64(factor).min(self.get_max_interval());
         self.last_retry_at.map_or(deadline, |retry_at| deadline.max(retry_at + interval)) + 2 * self.queue_delay
     }
 }

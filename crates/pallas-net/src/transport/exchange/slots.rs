@@ -104,7 +104,7 @@ impl Exchange {
         let timer = &mut self.session.channel.timer;
         let request = SlotRequest::new(timer.get_clock_ms(now), airtime);
         let round_trip = timer.round_trip() + timer.hidden_pace.unwrap_or_default() / 2;
-        let request = self.queue.gate.lock().slot.record_request(now, request, round_trip);
+        let request = self.queue.gate.lock().slot.record_request(now, request, round_trip, timer.get_max_interval());
         let access = Access::Contended(timer.get_clock_fraction(now));
         let result = self.link.send_gate_packet(GatePacket::Request(request, self.create_departure(access)));
         self.count_packet(result).map(|()| true)

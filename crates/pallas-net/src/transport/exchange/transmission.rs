@@ -183,7 +183,7 @@ impl Exchange {
         }
         let is_ready = |size| self.next_datagram_time <= now && !self.is_long_datagram(size);
         if let Some(datagram) = self.queue.take_held_datagram(is_ready) {
-            self.next_datagram_time = now + self.queue.gate.lock().get_datagram_pace();
+            self.next_datagram_time = now + self.queue.gate.lock().get_datagram_pace(datagram.len());
             self.prefers_held_datagram = false;
             self.link.send_datagram(&datagram);
             return Ok(true);
@@ -258,8 +258,10 @@ impl Exchange {
             let has_hidden_stations = self.queue.gate.lock().has_hidden_stations()
                 || !self.link.socket.link_state.lock().policy.spacing.is_zero();
             let interval = if has_hidden_stations { HIDDEN_KEEP_ALIVE_RETRY_COUNT } else { KEEP_ALIVE_RETRY_COUNT };
+            // The retries of a hidden station are closer together.
+            let max_count = MAX_RETRY_COUNT * if self.session.channel.timer.hidden_pace.is_some() { 2 } else { 1 };
             match self.session.channel.timer.retry_count() {
-                MAX_RETRY_COUNT.. => return Err(ExchangeFailure::Unanswered),
+                count if count >= max_count => return Err(ExchangeFailure::Unanswered),
                 count if count.is_multiple_of(interval) => send_keep_alive(&self.link.connection),
                 _ => {}
             }
