@@ -108,8 +108,6 @@ pub(super) struct Maintenance {
     page_repair_job: Option<JobId>,
     /// Whether the online devices may lack fragments that spreading would give them.
     is_spreading: bool,
-    /// Whether the epoch began without a sealed history. It then follows no outage, so merges need not wait for a drain.
-    is_new_site: bool,
 }
 
 impl Maintenance {
@@ -131,7 +129,6 @@ impl Maintenance {
         Self {
             epoch,
             root,
-            is_new_site: restore.manifest.segments.is_empty(),
             manifest: restore.manifest,
             jobs: Jobs::new(Placer::new(epoch)),
             publisher,
@@ -603,9 +600,6 @@ impl Maintenance {
             }
         } else {
             self.repair_manifest_if_due(context);
-            if self.is_new_site && !self.importer.expects_chunks(context) && !self.rewriter.has_unsettled_markers() {
-                self.merger.start_merge_if_due(context, &mut self.jobs, &self.manifest, &BTreeSet::new());
-            }
         }
         if !self.drills.is_running() {
             self.auditor.start_due_audits(context, &self.manifest, &self.arrivals);

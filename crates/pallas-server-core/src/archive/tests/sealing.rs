@@ -114,19 +114,6 @@ fn merges_bound_the_number_of_segments() {
 }
 
 #[test]
-fn only_the_merges_of_a_new_site_do_not_wait_for_a_drain() {
-    let mut site = Site::start_with(ArchiveConfig { drain_period: 60 * MINUTE, ..create_config() }, 12, 1 << 30);
-    let count_segments_after_seals = |site: &mut Site| {
-        (0..4).for_each(|_| site.seal_stripes(1));
-        site.run_for(MINUTE);
-        site.manifest().segments.len()
-    };
-    assert_eq!(count_segments_after_seals(&mut site), 1);
-    site.rebuild_from_devices();
-    assert_eq!(count_segments_after_seals(&mut site), 5);
-}
-
-#[test]
 fn a_large_merge_commits_each_key_range_and_successors_continue_it() {
     let mut site = Site::start_with(ArchiveConfig { merge_step_bytes: 1, ..create_config() }, 12, 1 << 30);
     site.set_format_level(FormatLevel::V0_5);
