@@ -92,6 +92,13 @@ fn the_seeds_that_have_found_bugs_pass() {
     assert_eq!(list_failed_seeds(EARLIER_FAILED_SEEDS.into_iter()), [0; 0], "failed seeds");
 }
 
+/// Known issue: an adoption compares no descriptor that only the shared log has written.
+#[test]
+#[should_panic(expected = "failed seeds")]
+fn an_overwritten_attachment_is_listed_after_a_lost_stripe_has_created_its_record_again() {
+    assert_eq!(list_failed_seeds([930_334_860, 930_336_489].into_iter()), [0; 0], "failed seeds");
+}
+
 /// Returns the number of records that needed an adoption.
 fn run_variant(seed: u64, branch: &Branch, variant: Variant) -> usize {
     let mut site = RecoveredSite::new(seed, branch, variant);
