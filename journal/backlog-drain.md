@@ -158,7 +158,7 @@ In a profile, glibc's allocator took 20% of it. One run each with jemalloc and m
 
 ### Decoding the blocks that a drain reads
 
-On a machine of its own, the build before this change drained `backlog.toml --scale 0.25` in 184 s, with a longest pause of 1.8 s and 1.95 GB, in one run. That is about 900,000 writes; the others are on absent devices.
+On a machine of its own, the build before this change drained `backlog.toml --scale 0.25` in 184 s, with a longest pause of 1.8 s and 1.95 GB, in one run, and without relay in 220 s, with 1.7 s and 1.95 GB, in another. The lab reported both hosts as bottlenecks. That is about 900,000 writes; the others are on absent devices.
 
 Profiles of drains on an overloaded machine gave these shares of the spare's processor time:
 
@@ -171,7 +171,7 @@ Profiles of drains on an overloaded machine gave these shares of the spare's pro
 | Of all these, decoding sections of the restored history | about 20% |
 
 The background decoding started after 45 s at a low priority, and the store switched to its result only at the end. In two of those drains it never got there. A block is now decoded at once, at normal priority, when
-reads have decoded half of its size, and the store switches after every 16 blocks. By count, a short drain on 20 GB reaches an eighth.
+reads have decoded half of its size, and the store switches after every 16 blocks. By count, a short drain on 20 GB reaches an eighth. The gain was not measured by itself.
 
 **The allocator stays.** With mimalloc preloaded, in one run on that machine, the allocator's share fell from 17% to under 10%. The spare's peak was 2.14 GB against 2.07, and a device's process, which is the same program, took 61 MB.
 jemalloc was not run again, and neither ran on an idle machine.

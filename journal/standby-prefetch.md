@@ -48,3 +48,6 @@ The p99 of the time to saved, in ms, before and during the prefetch. `experiment
 | Now | 341, 413 | 306, 327 | 386, 464 |
 
 The prefetch adds 21 to 79 ms instead of 67 to 187. The aim of 400 ms, from a base of 230, is not confirmed: that needs a run with cores to spare.
+
+One later run had 8 cores to itself. Its p99 was 345 ms before the standby's start, 699 ms in the 10 s in which the devices connected to it, and 290 ms in the next 130 s of the prefetch. Its primary hung
+in the audit, so the checker did not judge it.
