@@ -50,3 +50,4 @@ Gaps in the checks: only a simulated test bounds the bytes that an old disk down
 - In `history-check --seed 9305 --devices 9 --seconds 90`, one device needed 101 s for a chunk of an attachment and 10 s for the next, on a healed and nearly idle site, and 135 writes waited behind them. After its restart, the rest took 7 s. It had been lossy and suspended, and the server had earlier detected hidden stations, so its link cost or pace is the suspect. One of 13 seeds; not repeated.
 - In one simulator seed with a flood, erasures and a rekey, a purge logged an edit again as a conflict under a derived id, and the checker reported it as not issued. `register_repeated_change` found no original. A changed schedule lost the seed, so it is unknown which of the two is wrong.
 - `check` takes a running spare for one that lacks the data key if it was issued after the last rekey, has never served, and has a disk fault. `fleet status` does not notice a rekey that headquarters has signed and the site has not applied, unless the site knows the revoked server.
+- The simulator's stall check counts a new fragment of content as progress for every connection with a bulk write, not only for the one whose write names that content.

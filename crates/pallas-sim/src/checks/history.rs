@@ -313,7 +313,9 @@ impl History {
             || is_erased && entry.value.is_empty();
         // A salvage leaves the progress that a later part of the upload has set.
         let is_superseded = |change: &Change| {
-            (&*entry.key.collection, entry.operation) == (ORIGIN_COLLECTION, Operation::Delete)
+            // `is_salvaged` holds for any entry of `ORIGIN_COLLECTION`, so it is not sufficient.
+            self.salvaged_writes.contains(&(epoch.branch(), id))
+                && (&*entry.key.collection, entry.operation) == (ORIGIN_COLLECTION, Operation::Delete)
                 && is_progress_key(&change.key)
                 && log.entries.iter().any(|other| other.key == change.key && other.outcome.is_effective())
         };

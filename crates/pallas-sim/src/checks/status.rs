@@ -13,6 +13,7 @@ use pallas_wire::holder_message::HolderResponse;
 use pallas_wire::ids::{BatchPosition, ConnectionId, Epoch};
 use pallas_wire::message::{DeviceBody, DeviceMessage, ServerBody, ServerMessage};
 use pallas_wire::register::ExtentId;
+use pallas_wire::stripe::FragmentId;
 use pallas_wire::time::Instant;
 
 use super::{FAULT_BOUND, History};
@@ -35,6 +36,8 @@ pub(crate) struct StallMonitor {
     revoked_connections: Vec<ConnectionId>,
     content_jobs: BTreeSet<JobId>,
     content_stripes: BTreeSet<Hash>,
+    /// The fragments of `content_stripes` that any device has stored. Storing one again is no progress.
+    stored_fragments: BTreeSet<FragmentId>,
 }
 
 impl StallMonitor {
@@ -73,7 +76,7 @@ impl StallMonitor {
                         ..
                     },
                 ..
-            } if self.content_stripes.contains(&id.stripe) => {
+            } if self.content_stripes.contains(&id.stripe) && self.stored_fragments.insert(id) => {
                 let waiting = self
                     .offers
                     .iter_mut()

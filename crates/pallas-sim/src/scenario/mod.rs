@@ -19,7 +19,6 @@ mod space;
 
 use std::time::Duration;
 
-use pallas_device_core::storage::{Storage, Table};
 use pallas_wire::ids::BranchId;
 use pallas_wire::quorum::FAULT_BOUND;
 use rand::seq::{SliceRandom, index};
@@ -36,8 +35,6 @@ const POLL_INTERVAL: Duration = Duration::from_millis(500);
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(240);
 /// The operator takes a site for blocked after it has lacked the devices for a rebuild for this long.
 const BLOCKED_TIMEOUT: Duration = Duration::from_secs(20);
-/// Holds the write of a chunk that is too small to be content.
-const MIN_OUTBOX_BYTES: u64 = 8_000;
 
 /// Why a seed ends before its last stage is over.
 enum Interruption {
@@ -176,12 +173,7 @@ impl Scenario<'_> {
     /// Requires that every background upload ends whose device has kept its store and may write.
     fn verify_uploads(&mut self) -> StageResult {
         self.wait_until("every background upload has ended", |scenario| {
-            // Other apps may have left a store less than the smallest cap reserves for its outbox.
-            for storage in scenario.world.devices.iter_mut().map(|node| &mut node.storage) {
-                let is_stuck = storage.get_usage().content_bytes > 0 && storage.list_outbox().is_empty();
-                let lacking_bytes = MIN_OUTBOX_BYTES.saturating_sub(storage.available_bytes(Table::Outbox));
-                storage.cap_bytes += if is_stuck { lacking_bytes } else { 0 };
-            }
+            scenario.restore_outbox_space();
             let (history, world) = (&scenario.world.history, &scenario.world);
             history.uploads.iter_unfinished(history.get_entries(scenario.get_branch())).all(|upload| {
                 let is_intact = !world.environment.settings.destructible_devices.contains(&upload.device)

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use pallas_device_core::space::SpaceUsage;
-use pallas_device_core::storage::Table;
+use pallas_device_core::storage::{Storage, Table};
 use pallas_server_core::ServerState;
 use pallas_server_core::archive::status::{Shortage, SpaceStatus};
 
@@ -22,6 +22,9 @@ const REQUIRED_DEVICE_COUNT: usize = 5;
 
 /// Covers a manifest page, the growth of the root, and what a store adds to each fragment.
 const METADATA_BYTES: u64 = 1_400;
+
+/// Holds the write of a chunk that is too small to be content.
+const MIN_OUTBOX_BYTES: u64 = 8_000;
 
 #[derive(Default)]
 pub(super) struct ReportedShortage {
@@ -69,6 +72,25 @@ impl Scenario<'_> {
         });
         self.world.devices.iter_mut().for_each(|node| node.storage.cap_bytes += 8 << 20);
         reported.start = None;
+    }
+
+    /// Raises the cap of a device whose content waits behind an empty outbox with less than [`MIN_OUTBOX_BYTES`] available.
+    /// It does so once, and by at most what a fault took from that device, because more would hide a deadlock or a leak.
+    pub(super) fn restore_outbox_space(&mut self) {
+        for DeviceNode { storage, cap_reduction_bytes, .. } in &mut self.world.devices {
+            let is_stuck = storage.get_usage().content_bytes > 0
+                && storage.list_outbox().is_empty()
+                && storage.available_bytes(Table::Outbox) < MIN_OUTBOX_BYTES;
+            if !is_stuck {
+                continue;
+            }
+            let max_cap_bytes = storage.cap_bytes + std::mem::take(cap_reduction_bytes);
+            // The other reserves grow with the cap, and take a part of each increase.
+            while storage.cap_bytes < max_cap_bytes && storage.available_bytes(Table::Outbox) < MIN_OUTBOX_BYTES {
+                let lacking_bytes = MIN_OUTBOX_BYTES - storage.available_bytes(Table::Outbox);
+                storage.cap_bytes = max_cap_bytes.min(storage.cap_bytes + lacking_bytes);
+            }
+        }
     }
 
     /// Only a fault or an absent device can take what was reserved. A growing outbox or tail must not (rule B1).

@@ -1,7 +1,7 @@
 //! Attachments that the apps upload, replace, cancel and delete.
 
 use pallas_codec::entry::Operation;
-use pallas_device_core::storage::{Storage, StorageError};
+use pallas_device_core::storage::{Storage, StorageError, Table};
 use pallas_device_core::{ClientError, Device, UploadPart, UploadStep, WriteFilter};
 use pallas_server_core::{Effect, StoreEffect};
 use pallas_wire::attachment::{ATTACHMENT_CHUNK_BYTES, Attachment, AttachmentKey};
@@ -24,6 +24,8 @@ use crate::settings::choose_value;
 use crate::violation::Check;
 
 const TIME_MS: i64 = 1_800_000_000_000;
+/// An upper bound on the size of the outbox row that deletes a progress record.
+const MAX_DELETION_BYTES: u64 = 256;
 const UPLOAD_PHASES: [Phase; 6] = [
     Phase::ContentTurn,
     Phase::ContentBuild,
@@ -116,7 +118,9 @@ impl World {
             let result = ClientError::split_storage_error(machine.cancel_upload(storage, &upload_id, TIME_MS))?;
             let has_deletion = result.is_ok() && machine.get_status().outbox_write_count > previous_count;
             let deletion = list_pending_upload_writes(machine, storage)?.pop().filter(|_| has_deletion);
-            Ok(result.ok().map(|()| deletion.map(|write| write.id)))
+            // Only a full outbox exempts an upload from ending in the log.
+            let is_outbox_full = result.is_ok() && storage.available_bytes(Table::Outbox) < MAX_DELETION_BYTES;
+            Ok((deletion.is_some() || is_outbox_full).then(|| deletion.map(|write| write.id)))
         });
         self.history.uploads.cancellations.extend(deletion.flatten().map(|write_id| (upload_id, write_id)));
     }

@@ -60,6 +60,8 @@ pub(crate) struct DeviceNode {
     pub member: Member,
     /// The identity that the store had before any damage.
     pub original_member: Option<Member>,
+    /// How far faults have lowered the storage cap. The operator may restore up to this much, once.
+    pub cap_reduction_bytes: u64,
     pub storage: SimulatedStorage,
     pub backup: Option<Backup>,
     pub process: Option<DeviceProcess>,
@@ -97,6 +99,7 @@ impl DeviceNode {
         Self {
             member: Member { device_key: credential.peer.key, store_id: StoreId::default() },
             original_member: None,
+            cap_reduction_bytes: 0,
             credential,
             storage,
             backup: None,

@@ -19,9 +19,12 @@ const REPLICA_TABLES: [Table; 5] =
 impl World {
     pub(super) fn shrink_space(&mut self, devices: &[usize]) {
         for &index in devices {
-            let storage = &mut self.devices[index].storage;
+            let node = &mut self.devices[index];
+            let storage = &mut node.storage;
             let free_bytes = storage.get_usage().free_bytes.saturating_sub(storage.recovery_reserve_bytes());
-            storage.cap_bytes -= self.environment.rng.random_range(0..=2 * free_bytes).min(free_bytes);
+            let reduction_bytes = self.environment.rng.random_range(0..=2 * free_bytes).min(free_bytes);
+            storage.cap_bytes -= reduction_bytes;
+            node.cap_reduction_bytes += reduction_bytes;
         }
     }
 
