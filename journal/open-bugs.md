@@ -31,8 +31,7 @@ these by reading or saw them once, and none has a test.
 - If a site is too full for the origins of a restored tail, and its server dies after the first seal, that tail keeps its wrong outcomes.
 - When a rebuild frees an older copy on a full disk, `has_safe_margin` trusts holders whose fragments of records have silent damage.
 - A drill passes on a deposed server with nothing sealed. A former primary's export may include discarded batches.
-- In 4 of 300 simulator seeds with `--uploads --erasures --floods`, a salvaged marker erases an upload or a rejected edit that was made after that erasure. In the three that were read, the record had been erased twice, and the author knew only of the first marker. Whether rule E7 or the check is wrong is not decided.
-- If the write of a cancellation does not fit into the outbox, the placeholder of a background upload stays until the name is written again.
+- In 4 of 300 simulator seeds with `--uploads --erasures --floods`, `ErasedForGood` reported that a salvaged marker erased a later upload or rejected edit. A changed schedule lost those seeds, and about 1,500 others show none. In the two traces that were read again, the operator ordered a second erasure during the flood, no server served it, and the author wrote afterwards, before it could know of it. Rule E4 erases such a write, as `a_salvaged_erasure_covers_the_writes_of_an_outbox_that_knew_only_of_an_earlier_marker` requires. The check is the suspect: `has_missed_marker` accepts that outcome only for a marker that was served. It is unchanged, because no seed can test a correction. The words "neither of an erasure" in rule E7 do not make this case clear.
 - Two simulator seeds with `--on-demand --erasures --rekeys` are [not explained](on-demand-restore.md#simulation): a rekey that never ends, and an attachment whose verified margin the checker disputes.
 - After many revocations, a write and its seal cost seven voters 43 kB instead of 18 kB in one of three runs, on a loaded machine.
 

@@ -2,17 +2,21 @@
 
 use pallas_codec::entry::Operation::{Delete, Patch, Put};
 use pallas_codec::entry::{Outcome, RecordKey};
+use pallas_codec::signing::SigningKey;
+use pallas_wire::attachment::{Attachment, AttachmentKey};
 use pallas_wire::collection::INDEX_COLLECTION;
+use pallas_wire::identity::{Site, SiteId};
 use pallas_wire::index::IndexCondition;
 use pallas_wire::query::{Query, Selection};
 use pallas_wire::write::Change;
 use rand::Rng;
 use serde_json::{Value, json};
 
-use super::fixture::{COLLECTION, Fixture, create_change, create_key};
+use super::fixture::{COLLECTION, Fixture, create_change, create_identity, create_key};
 use super::subscriptions::{list_records, subscribe_to_prefix};
+use crate::acceptor::AcceptorConfig;
 use crate::storage::Table;
-use crate::{ClientError, WriteRequest};
+use crate::{ClientError, Device, WriteRequest};
 
 /// The texts are random, so that packs do not make the records much smaller.
 fn save_records(fixture: &mut Fixture, prefix: &str, record_count: usize) {
@@ -379,4 +383,34 @@ fn a_list_or_a_release_does_not_decode_a_batch_for_each_of_its_records() {
     fixture.seal_log();
 
     assert!(fixture.storage.outbox_read_count.get() < 50, "{:?}", fixture.storage.outbox_read_count);
+}
+
+/// Cancels a background upload whose placeholder is saved, while the store has `capacity_bytes`, and then removes that limit.
+/// Returns whether the server logs the deletion of the progress record, which hides the placeholder.
+fn is_cancellation_logged(capacity_bytes: Option<u64>) -> bool {
+    let (mut fixture, signing_key) = (Fixture::create_online(), SigningKey::from_seed(&[1; 32]));
+    let site = Site { fleet_key: signing_key.public_key(), id: SiteId([1; 16]), name: "north".into() };
+    let config = AcceptorConfig { signing_key, previous_signing_key: None, site };
+    let mut device = Device::load(config, create_identity(), &mut fixture.storage, &mut fixture.rng).unwrap();
+    let (key, upload_id) = (AttachmentKey::new(COLLECTION, "1", "photo"), format!("{:032x}", 1));
+    let attachment = Attachment { key, content_type: "image/jpeg".into(), size: 200_000, upload_id };
+    fixture.client.start_background_upload(&mut fixture.storage, attachment.clone(), 0, None).unwrap();
+    fixture.exchange_messages();
+    assert_eq!(fixture.server.log.last().unwrap().key, attachment.key.create_placeholder_key());
+
+    fixture.storage.capacity_bytes = capacity_bytes;
+    device.client = fixture.client;
+    device.cancel_upload(&mut fixture.storage, &attachment.upload_id, 0).unwrap();
+    fixture.client = device.client;
+    fixture.storage.capacity_bytes = None;
+    fixture.exchange_messages();
+
+    fixture.server.log.iter().any(|entry| entry.key == attachment.create_progress_key() && entry.operation == Delete)
+}
+
+#[test]
+#[should_panic(expected = "the placeholder remains after a cancellation with a full outbox")]
+fn a_cancellation_with_a_full_outbox_removes_the_placeholder() {
+    assert!(is_cancellation_logged(None), "a cancellation without a capacity limit is not logged");
+    assert!(is_cancellation_logged(Some(0)), "the placeholder remains after a cancellation with a full outbox");
 }
