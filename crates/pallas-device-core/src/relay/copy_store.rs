@@ -110,9 +110,10 @@ impl CopyStore {
                 (&[last, first], Some(series)) => {
                     series.copies.insert(u64::from_be_bytes(last), u64::from_be_bytes(first));
                 }
-                ([], _) if let Some(row) = load_row(storage, Table::Custody, &key)? => {
-                    loaded.push(Series { number, row, copies: BTreeMap::new(), obsolete_sequence: 0 });
-                }
+                ([], _) => match load_row(storage, Table::Custody, &key)? {
+                    Some(row) => loaded.push(Series { number, row, copies: BTreeMap::new(), obsolete_sequence: 0 }),
+                    None => storage.delete(Table::Custody, &key)?,
+                },
                 _ => storage.delete(Table::Custody, &key)?,
             }
         }
