@@ -26,8 +26,8 @@ database. The files were on a tmpfs, so a real disk will be slower. [The figures
 - **SQLite's first load** took 397 s and 878 core-seconds, so 220 s is the limit for this work on 4 cores. For 271 s, one thread listed the records while another
   sorted the base segment into commit order. The 11 million changes then took 124 s. Both scans decode the whole history on one thread each, and the store decodes it a third time
   for later reads. Decoding blocks in parallel, and once, is the next step.
-- **PostgreSQL's first load** began at the same time, and had not finished when the run's time ended. Its duration is unknown, so the target of 10 minutes is not shown. On a
-  loaded machine, 2 GB took 95 s against SQLite's 32 s, before values were compressed with LZ4. One site's rows go through one connection at a time, which parses every value into `jsonb`.
-  Several `COPY` streams would need a cursor for each range of positions.
+- **PostgreSQL's first load** did not finish while one connection parsed every value into `jsonb`. The transactions of a first load now write their rows on all four connections, and
+  each updates the cursor last, in order. So there is still one cursor, where we had expected one for each range. The load then took 330 s and 627 core-seconds of the follower,
+  on 4 cores of a shared machine. The gain by itself is unknown, because the earlier run was stopped.
 - **40 sites** began empty, and the PostgreSQL run continued those of the SQLite run. Sites of the reference's size would add a read of an old block to each edit, and
   the decoding of each full merge. That is not measured.

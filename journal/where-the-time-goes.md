@@ -9,10 +9,111 @@ The question for several machines: does the camp preload, rebuild and settle at 
 lacks the memory. Each camp took six virtual machines of 5 to 8 cores: the link and the load, the two servers, and three for the devices. The other
 benchmarks were a second question, because each needs 8 idle cores; they had one such machine each. The machines' processors may differ by a factor of two.
 
-A third question needs two idle machines of 8 cores for an hour: do the import and the merge by key range stay linear at 60 GB, and what does that merge cost a site in service?
-A fourth repeats the rows, the camp and each policy at full size after the next changes to the link.
+A third question took two idle machines for over an hour: do the import, the merge and the rekey hold at full size? [merge-policy.md](merge-policy.md) and [rekey.md](rekey.md) have the answers.
+A fourth repeated the rows, the camp and each policy.
 
-### The link's rows
+### After the rate probes, the relay and the stored index terms
+
+Commit ff9ebb49, seeds 63301 to 63303 on one preload. It lacks the later backlogs among hidden stations, the unpaced streams and the long turns of an idle copy.
+0.4.0 was not run beside it. With the relay, the lab reported its host as a bottleneck in every rebuild: its emulator is late during the outage. No audited run gave a wrong answer.
+
+| Link | Ready, s | Target | Drain, s | p99 to saved before the fault |
+|---|--:|--:|--:|--:|
+| 50 Mbit/s | 70.9, 71.7, 71.6 | 68 | 15 to 16 | 288 to 308 ms |
+| 25 Mbit/s | 140.3, 139.7, 141.1 | 140 | 40 to 41 | 1.1 to 3.8 s |
+| 15 Mbit/s | 273.8, 239.0, 263.2 | 230 | 189, 156 | The load exceeds the cell |
+| 3 cells of 20 | 61.1, 60.4, 65.4 | 62 | 17 to 36 | 223 to 246 ms |
+| 300 Mbit/s, with searches | 17.4, 17.7, 17.2 | 18 | 9 | 274 to 288 ms |
+| 5 cells of 150, with searches | 12.0, 12.7, 11.4 | 14 | 6 to 7 | 193 to 200 ms |
+| 2 hidden groups | 87.6, 94.8, 91.2 | 75 | 48 to 60 | 4.2 to 6.2 s |
+| 3 hidden groups | 85.2, 85.2, 88.0 | 78 | 36 to 62 | 3.4 to 9.7 s |
+| `adverse` | 85.5, **103.4**, 85.8 | 80 | 46, 126, 41 | 5.7 s, 159 s, 5.6 s |
+| `adverse`, 3 hidden groups | 132.8, 131.4 | 150 | Did not settle: 631 and 4,020 unsaved writes | |
+| Without the relay, seed 63301: 50 Mbit/s; `adverse` | 72.0; 85.4 | | 16; 43 | |
+
+Three cells and two hidden groups are slower than in the earlier table, and one seed of `adverse` was congested before its fault. None of these causes was examined.
+
+| Scenario | Result | Target |
+|---|---|---|
+| `on-demand.toml`: ready; complete copy; p99 meanwhile | 19.4, 21.2, 19.2 s; 341 to 359 s; 1.1 to 1.3 s | 18 s; 600 s; 1 s |
+| `adverse` on demand, one seed | Serving after 21.8 s, ready after 41.7 s, complete after 524 s | |
+| `departing-holders.toml`, one seed: ready on demand; its second spare; `full` | 20.0 s; 97.0 s; 72.4 s, whose second spare was not awaited | |
+| `backlog --scale 0.25`: drain; pause; memory | 194, 262 s; 1.3, 1.6 s; 1.95 GB | 180 s; 2 s; 2 GB |
+| The same on 2 cores; with the profile `tiny` | 241 s, pause 2.3 s; 126 s, pause 0.8 s | |
+| A second death during a drain | Ready after 31.1 s against 24.2 s | 1.2 times |
+| A standby's prefetch, p99 to saved | 761 ms | 400 ms |
+| Two copies of a write in the reference's outage, p50 and p99 | 9 to 10 s and 95 to 98 s. With `adverse` or hidden groups, the p50 exceeds 100 s | p99 60 s |
+| `apps.toml --scale 0.2`: p99 to saved; lag; current after ready | 634, 494, 622 ms; 2.5 s; 73, 34, 52 s | 500 ms; 5 s; 30 s |
+| 150 subscribers to all, at scale 0.05: p99 to saved; lag | 351 to 423 ms; 13 to 16 s | 700 ms; 5 s |
+| First load; 300 loads | 5.2 to 6.6 s; 197 to 198 s | 5 s; 180 s |
+| `photo-uploads.toml`: p99 of the other writes | 660 to 825 ms, with most photos unfinished | 1 s |
+| `photo-copy.toml`: complete copy; p99 meanwhile | 311, 326 s; 1.9, 1.6 s | 1 s |
+| 100,000 photos of 40 kB under `records`: ready; without photos | 28.0 s; 14.9 s. The host then ran out of memory, so it was not audited | 5 s more |
+| The camp under `full`, one seed, on a build 15 minutes older | 901.8 s, about 1.45 times its limit. Stopped before its drain | 1.3 times |
+
+#### The reference, seed 63302
+
+Ready after **71.7 s**. The limit is **54.6 s**: the 341.4 MB to copy, at 1 × 50 Mbit/s. The ratio is 1.31.
+
+| Phase | Ends at | Lasts | Server computing | On disk | Sending | Waiting | Airtime | Collided | Up | Down | Dropped packets |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| discovery and election | 0.5 s | 0.5 s | 4.3% | 0.0% | 7.7% | 88.0% | 49.6% | 4.4% | 223.0 kB | 244.8 kB | 0 |
+| handshakes, tail and manifest | 4.3 s | 3.8 s | 8.1% | 0.0% | 8.7% | 83.2% | 84.4% | 7.8% | 9.4 MB | 2.2 MB | 0 |
+| pull, until serving | 69.4 s | 65.1 s | 15.5% | 0.0% | 0.6% | 83.9% | 96.1% | 5.1% | 364.9 MB | 2.5 MB | 4 |
+| first saves and reads, until ready | 71.7 s | 2.3 s | 54.4% | 4.1% | 15.1% | 26.4% | 78.1% | 9.2% | 1.9 MB | 2.4 MB | 5 |
+| rest of the drain | 84.9 s | 13.2 s | 53.2% | 0.0% | 22.5% | 24.3% | 86.4% | 11.4% | 16.9 MB | 18.5 MB | 38 |
+
+| A device | Devices | 50% | 90% | Last | Why the last were last |
+|---|--:|--:|--:|--:|---|
+| has joined the new epoch | 418 | 1.5 s | 2.3 s | 17.1 s | 4 were out of range, 37 waited |
+| has sent its fragments | 418 | 36.7 s | 66.6 s | 69.4 s | 1 were out of range, 34 had more work, 6 waited |
+| has had a write saved | 418 | 70.4 s | 70.9 s | 82.6 s; 1 never | 5 were out of range, 36 waited |
+| has drained its backlog | 418 | 79.6 s | 82.9 s | 84.9 s; 1 never | 4 were out of range, 24 had more work, 13 waited |
+
+| The first 70.9 s: until 90% of the devices have saved | Computing | On disk | Sending | Waiting |
+|---|--:|--:|--:|--:|
+| The server, of 4 cores | 16.0% | 0.1% | 1.5% | 82.3% |
+| A connected device, of one core | 0.1% | 0.0% | 0.2% | 99.6% |
+
+They waited for the link in 95.2% of that time, and beside an idle link in 4.8%.
+
+| Request | Count | p50 | p99 | Unfinished |
+|---|--:|--:|--:|--:|
+| Time to saved | 14316 | 106.0 ms | 307.5 ms | 0 |
+| Confirmed read | 17898 | 99.1 ms | 270.6 ms | 47 |
+
+#### The camp under `records`, seed 63010
+
+Commit cded7fe2, in which the later copy ranks below uploads. The backlogs drained, unlike those of the earlier run. The final reads did not finish on a coordinator that was swapping,
+so the audit judged only 1,049 writes, and it reported that the log lacks position 33,059,341. Whether that is only the end of the partial read was not examined.
+
+Ready after **164.3 s**. The limit is **105.6 s**: the 1.2 GB to copy, at 3 × 30 Mbit/s. The ratio is 1.56.
+
+| Phase | Ends at | Lasts | Server computing | On disk | Sending | Waiting | Airtime | Collided | Up | Down | Dropped packets |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| discovery and election | 0.8 s | 0.8 s | 8.5% | 0.0% | 2.5% | 89.0% | 29.3% | 13.7% | 305.0 kB | 220.9 kB | 15 |
+| handshakes, tail and manifest | 46.4 s | 45.6 s | 17.2% | 1.6% | 1.0% | 80.2% | 82.2% | 19.6% | 347.2 MB | 5.1 MB | 3650 |
+| pull, until serving | 155.0 s | 108.6 s | 39.6% | 5.0% | 1.3% | 54.1% | 86.0% | 11.8% | 965.9 MB | 15.3 MB | 5292 |
+| first saves and reads, until ready | 164.3 s | 9.3 s | 97.6% | 3.2% | 8.4% | 0.0% | 54.5% | 24.3% | 4.9 MB | 9.1 MB | 2328 |
+| rest of the drain | 590.5 s | 426.2 s | 44.2% | 2.1% | 13.2% | 40.4% | 47.3% | 11.4% | 349.3 MB | 634.7 MB | 15770 |
+| copy of the deferred attachments (unfinished) | 779.8 s | 189.3 s | 34.9% | 1.3% | 13.0% | 50.8% | 41.5% | 8.2% | 148.0 MB | 277.4 MB | 2327 |
+
+| A device | Devices | 50% | 90% | Last | Why the last were last |
+|---|--:|--:|--:|--:|---|
+| has joined the new epoch | 698 | 3.8 s | 6.2 s | 50.2 s | 6 were out of range, 18 had a slow radio, 45 waited |
+| has sent its fragments | 698 | 94.7 s | 138.2 s | 151.8 s | 10 were out of range, 5 had a slow radio, 52 had more work, 2 waited |
+| has had a write saved | 698 | 159.4 s | 160.1 s | 415.4 s | 17 were out of range, 20 had a slow radio, 32 waited |
+| has drained its backlog | 698 | 202.6 s | 238.5 s | 590.6 s | 15 were out of range, 14 had a slow radio, 21 had more work, 19 waited |
+| has current subscriptions | 698 | 322.4 s | 546.9 s | 776.5 s; 1 never | 69 were out of range |
+
+| The first 160.1 s: until 90% of the devices have saved | Computing | On disk | Sending | Waiting |
+|---|--:|--:|--:|--:|
+| The server, of 4 cores | 35.0% | 4.0% | 1.4% | 59.6% |
+| A connected device, of one core | 0.1% | 0.0% | 0.3% | 99.5% |
+
+They waited for the link in 84.1% of that time, and beside an idle link in 15.9%.
+
+### The link's rows, before those changes
 
 `reference.toml` without its later events and with a name index, seeds 62011 to 62013 on one preload. The build had the slots for long packets, but not the
 later pace at the onset of hidden stations, nor the charge for background stores. 0.4.0 was not run beside it. No finished run gave a wrong answer.
