@@ -30,6 +30,9 @@ these by reading or saw them once, and none has a test.
 - A history that a release before 0.4 imported in three or more chunks can make a replaced attachment look old.
 - If a site is too full for the origins of a restored tail, and its server dies after the first seal, that tail keeps its wrong outcomes.
 - When a rebuild frees an older copy on a full disk, `has_safe_margin` trusts holders whose fragments of records have silent damage.
+- The audit of the camp under `records` did not finish, and reported a missing position ([where-the-time-goes.md](where-the-time-goes.md#the-camp-under-records-seed-63010)).
+- With `--probe` and no beacons, idle phones that are not voters find a spare after 20 to 25 s, where those of 0.4.0 took under 5 s. Fewer packets from idle devices are the likely cause.
+- A site that has grown from 7 to 30 devices of 8 MB holds 291 attachments of 100 kB, just under three quarters of a new one. It held 297 before the changes to packs and small stores.
 - A drill passes on a deposed server with nothing sealed. A former primary's export may include discarded batches.
 - In 4 of 300 simulator seeds with `--uploads --erasures --floods`, `ErasedForGood` reported that a salvaged marker erased a later upload or rejected edit. A changed schedule lost those seeds, and about 1,500 others show none. In the two traces that were read again, the operator ordered a second erasure during the flood, no server served it, and the author wrote afterwards, before it could know of it. Rule E4 erases such a write, as `a_salvaged_erasure_covers_the_writes_of_an_outbox_that_knew_only_of_an_earlier_marker` requires. The check is the suspect: `has_missed_marker` accepts that outcome only for a marker that was served. It is unchanged, because no seed can test a correction. The words "neither of an erasure" in rule E7 do not make this case clear.
 - Two simulator seeds with `--on-demand --erasures --rekeys` are [not explained](on-demand-restore.md#simulation): a rekey that never ends, and an attachment whose verified margin the checker disputes.
