@@ -2,7 +2,14 @@ openapi: 3.1.0
 info:
   title: Pallas Fleet device API
   version: "1"
-  description: The local API of `pallas device`. The token is in the file `http-token` in its data directory.
+  description: >-
+    The local API of `pallas device`; device-api.md is its guide. The token is in the file `http-token` in its data
+    directory. Path parameters are percent-encoded, and an unknown query parameter is an error.
+
+    `Host` must be `localhost`, an IP address or one of `--allow-host`. A browser's `Origin` must be the API's own or
+    one of `--allow-origin`. Each client address may send 50,000 requests a second (`--max-request-rate`), and 50 with a
+    wrong token. On a saturated link, an answer of over 16 KiB after compression becomes `overloaded`, which protects
+    writes.
   license: {name: Apache-2.0, identifier: Apache-2.0}
 servers: [{url: "http://127.0.0.1:7481"}]
 security: [{token: []}]
@@ -33,6 +40,9 @@ paths:
     get:
       operationId: getRecord
       summary: Read a record
+      description: >-
+        Without a server, an uncached record is an error, never `not_found`. So is a cached one to which a saved edit of
+        this device cannot have applied; within a subscription, the receipt of that edit waits for one fetch.
       parameters:
         - $ref: "#/components/parameters/include"
         - $ref: "#/components/parameters/consistency"
@@ -42,6 +52,8 @@ paths:
     put:
       operationId: putRecord
       summary: Create or replace a record
+      description: >-
+        The record keeps its member order and the text of its numbers. Two equal creations are both `applied`.
       parameters:
         - $ref: "#/components/parameters/wait"
         - $ref: "#/components/parameters/timeout_ms"
@@ -56,6 +68,10 @@ paths:
     patch:
       operationId: patchRecord
       summary: Apply a JSON merge patch (RFC 7396)
+      description: >-
+        The outcome is `overwrote` if, since the version that the app has read, another device has changed or removed a
+        member that the patch changes, at any depth, or removed an object around it, or put the record more than 16
+        times.
       parameters:
         - $ref: "#/components/parameters/wait"
         - $ref: "#/components/parameters/timeout_ms"
@@ -70,6 +86,9 @@ paths:
     delete:
       operationId: deleteRecord
       summary: Delete a record
+      description: >-
+        Deleting a missing record is `applied`. The outcome is also `overwrote` if another device has uploaded an
+        attachment of the record that the app has neither listed nor downloaded.
       parameters:
         - $ref: "#/components/parameters/wait"
         - $ref: "#/components/parameters/timeout_ms"
@@ -87,6 +106,8 @@ paths:
     post:
       operationId: incrementRecord
       summary: Add exact decimals to top-level members
+      description: >-
+        A missing member counts as 0. `40.00` plus `-1` is `39.00`. A number has up to 38 digits.
       parameters:
         - $ref: "#/components/parameters/wait"
         - $ref: "#/components/parameters/timeout_ms"
@@ -118,6 +139,10 @@ paths:
     get:
       operationId: listAttachments
       summary: List the attachments of a record
+      description: >-
+        Other devices list an attachment once every byte is saved, and its author once every byte is in the outbox.
+        Without a server, the list is incomplete if the device has only some of it. It also is while a pending `put` may
+        create the deleted record again.
       parameters:
         - $ref: "#/components/parameters/consistency"
         - $ref: "#/components/parameters/after"
@@ -133,6 +158,8 @@ paths:
     get:
       operationId: getAttachment
       summary: Download an attachment, or one range of it
+      description: >-
+        The cache keeps recently viewed attachments, in 4 to 8% of the storage cap.
       parameters:
         - $ref: "#/components/parameters/consistency"
         - $ref: "#/components/parameters/range"
@@ -144,12 +171,15 @@ paths:
     put:
       operationId: putAttachment
       summary: Create or replace an attachment in one request
+      description: >-
+        The record need not exist, but the attachment counts as deleted while the record is deleted.
       parameters:
         - name: background
           in: query
           description: >-
             Lets the device's later writes go ahead of the bytes. A pending write is then only a placeholder, and
-            `wait=saved` waits for the write that completes it.
+            `wait=saved` waits for the write that completes it. That write is rejected if an upload, placeholder,
+            deletion or erasure of the name was saved after the placeholder.
           schema: {type: boolean, default: false}
         - $ref: "#/components/parameters/idempotency_key"
         - $ref: "#/components/parameters/wait"
@@ -190,12 +220,16 @@ paths:
     get:
       operationId: getUpload
       summary: Get the offset at which an upload continues
+      description: >-
+        An unfinished upload keeps only whole chunks of 256 KiB, and can be continued for 30 days.
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Upload"}}}}
         default: {$ref: "#/components/responses/Error"}
     put:
       operationId: continueUpload
       summary: Add bytes to an upload, and finish it unless `more` is true
+      description: >-
+        Requests of one upload may overlap, and repeating the last one returns the same write.
       parameters:
         - $ref: "#/components/parameters/offset"
         - $ref: "#/components/parameters/more"
@@ -233,13 +267,18 @@ paths:
     delete:
       operationId: cancelUpload
       summary: Cancel an upload, which frees its space and lets later writes proceed
+      description: >-
+        An upload of which another device has a whole relay copy cannot be cancelled.
       responses:
         "200": {description: The others, content: {application/json: {schema: {$ref: "#/components/schemas/PendingUploads"}}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/batch:
     post:
       operationId: writeBatch
-      summary: Write several records atomically
+      summary: Write several records in one transaction
+      description: >-
+        The changes of this transaction apply in order, at consecutive positions, and its receipt has the last. Each
+        `if_version` refers to the state before the transaction.
       parameters:
         - $ref: "#/components/parameters/wait"
         - $ref: "#/components/parameters/timeout_ms"
@@ -289,6 +328,10 @@ paths:
     get:
       operationId: streamChanges
       summary: Follow saved writes as `change` events, each with an Entry and its `cursor`
+      description: >-
+        An event's id is a plain position until the site's first forced recovery, and then its cursor. A cursor of an
+        earlier branch fails with `invalid_request`. So does a plain position that the device may have shown in an
+        earlier branch, and has not shown since its start.
       parameters:
         - $ref: "#/components/parameters/collection_filter"
         - $ref: "#/components/parameters/prefix"
@@ -315,6 +358,9 @@ paths:
     post:
       operationId: resolveConflict
       summary: Mark a conflict resolved, atomically with optional writes
+      description: >-
+        The outcome is `refused` unless the role may write the conflict's collection. Without an open conflict at that
+        position it is `conflict`, and the writes of the body are listed as conflicts.
       parameters:
         - $ref: "#/components/parameters/wait"
         - $ref: "#/components/parameters/timeout_ms"
@@ -364,6 +410,17 @@ paths:
     get:
       operationId: queryIndex
       summary: Find records by an indexed field
+      description: >-
+        Operands are strings unless `type` says otherwise, and have up to 4,096 bytes. Texts that share their first
+        30,000 bytes are ordered by id.
+
+        On a `words` index, `equal` finds the records that have every word of the operand, and `prefix` those in which
+        each starts a word. Results are in the order of the word that matches the operand's longest one.
+
+        On an index with several fields, an array operand requires its values of the first fields, and compares the next
+        field with its last value, as in `min=[3,"admitted","2026-01"]`. A missing field is null, and sorts first. A
+        record whose arrays combine to over 1 MiB of terms sorts last. A subscription to the first field covers such
+        queries.
       parameters:
         - $ref: "#/components/parameters/equal"
         - $ref: "#/components/parameters/prefix"
@@ -386,6 +443,12 @@ paths:
     get:
       operationId: computeTotals
       summary: Count and sum the records that an index finds, by group
+      description: >-
+        Values that the index finds equal form one group, and an array contributes each element. The server answers from
+        one state, once it has the device's pending writes to the collection. A subscription adds up the records that a
+        page would show. Totals update no cached record, so a later local answer may have a lower `position`.
+
+        The limits are 38 digits for a sum, 10,000 group values, and 4 million index rows on the server.
       parameters:
         - $ref: "#/components/parameters/equal"
         - $ref: "#/components/parameters/prefix"
@@ -412,6 +475,12 @@ paths:
     put:
       operationId: defineSchema
       summary: Declare or replace the JSON Schema of a collection
+      description: >-
+        A schema has up to 64 KiB, asserts `format`, and has only references such as `#/$defs/dose`, without a cycle.
+        Connected devices receive it.
+
+        A device checks each record as it would show it after the whole transaction. An edit may keep the record's
+        earlier violations, and an edit of an uncached record fails only if it would on any record.
       parameters:
         - $ref: "#/components/parameters/wait"
         - $ref: "#/components/parameters/timeout_ms"
@@ -449,6 +518,9 @@ paths:
     put:
       operationId: subscribe
       summary: Keep the selected records on the device
+      description: >-
+        An interrupted load resumes. A cached record that a pending edit moves into an index subscription lowers the
+        `position` of local answers to its own.
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Selection"}}}}
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Subscription"}}}}
@@ -463,6 +535,8 @@ paths:
     get:
       operationId: getStatus
       summary: Get the status
+      description: >-
+        It never waits for the disk or the network. On an idle device it can lag behind the loss of a server.
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}}
         default: {$ref: "#/components/responses/Error"}
@@ -515,17 +589,29 @@ components:
     if_version:
       name: if_version
       in: query
-      description: The version that the record must have; 0 if it must not exist. Own pending writes do not count.
+      description: >-
+        The write is a `conflict` if another device has written the record since this version. With 0, the record must
+        not exist. The device's own later writes are disregarded if one of them is pending, or was included in a read of
+        that version; it remembers 16 such versions of a record. Its own creation is disregarded while that is pending,
+        or if the latest read or list showed a null `version`.
       schema: {type: integer, format: int64}
     read_version:
       name: read_version
       in: query
-      description: The version that the author last read, if the device cannot know it.
+      description: >-
+        The version on which the write is based. The default is the one that the app last read or listed, which the
+        device remembers while it caches the record. Without one, every write of another device counts as unseen.
+        Cancelled reads, `HEAD` requests and failed downloads do not count, and a power loss can undo the last reads,
+        which can only cause a needless conflict.
+
+        Each data directory is one device, whatever its name, and so is an import. One that is cloned or moved to
+        another file system is a new device. Clones of a disk image separate once both have written, and each may then
+        conflict with its own unread edit from before a restart.
       schema: {type: integer, format: int64}
     idempotency_key:
       name: Idempotency-Key
       in: header
-      description: A repeated key returns the first write and adds none.
+      description: A repeated key returns the first write and adds none. It is an error if the content differs.
       schema: {type: string}
     after:
       name: after
@@ -535,7 +621,9 @@ components:
     limit:
       name: limit
       in: query
-      description: The most items on a page. A page also ends at 10,000 items or 4 MiB.
+      description: >-
+        The most items on a page. A page also ends at 10,000 items, 2,000 records or 4 MiB, and at 400 records on a
+        device that has subscribed to over about 25,000.
       schema: {type: integer, minimum: 1, default: 100}
     prefix:
       name: prefix
@@ -555,7 +643,9 @@ components:
     subscription:
       name: subscription
       in: query
-      description: Search only the records of this subscription, on the device.
+      description: >-
+        Search only the records of this subscription, on the device. The read waits up to 0.5 s for the server to
+        resolve an `edit_position`.
       schema: {type: string}
     order:
       name: order
@@ -565,7 +655,10 @@ components:
     include:
       name: include
       in: query
-      description: Add the pending writes that the device has from its peers. Not with `consistency=confirmed`.
+      description: >-
+        Add the pending writes that the device has from its peers, in order of time. Not with `consistency=confirmed`.
+        The device keeps up to 20,000 or 16 MiB of them, until saved states replace them or for 30 days. They come only
+        from their authors, have up to 256 KiB each, and include no attachment.
       schema: {type: string, enum: [peers]}
     partial:
       name: partial
@@ -650,7 +743,19 @@ components:
     Operation: {type: string, enum: [put, patch, increment, delete]}
     Outcome: {type: string, enum: [applied, overwrote, conflict, refused, lost, erased]}
     Source: {type: string, enum: [confirmed, stale, local]}
-    Complete: {type: boolean, description: False if the page may lack items of which the device has no copy.}
+    Complete:
+      type: boolean
+      description: >-
+        False if the answer may lack uncached items. That happens only with `partial=true`, in a list of attachments,
+        and if an own edit moves an uncached record into a subscription while there is no server.
+    Version:
+      type: [integer, "null"]
+      format: int64
+      description: >-
+        The version to pass as `if_version` or `read_version`. It may be the cached record's, with the newest saved own
+        edit in `edit_position`. Under a pending `put`, it is the version that the app saw before, or that of an equal
+        cached record. Under a pending `patch` that is conditional or in a transaction, it is at most the version seen
+        before; without one, it is 1 or null if the patch hides a member, so that a write conflicts.
     UploadOrWrite:
       oneOf: [{$ref: "#/components/schemas/Upload"}, {$ref: "#/components/schemas/Write"}]
     Error:
@@ -685,7 +790,7 @@ components:
       properties:
         id: {type: string}
         value: {$ref: "#/components/schemas/Object"}
-        version: {type: [integer, "null"], format: int64}
+        version: {$ref: "#/components/schemas/Version"}
         edit_position: {type: integer, format: int64, description: "The newest saved edit of this device that `value` includes beyond `version`"}
         pending: {type: boolean}
         peer_changes: {type: array, items: {$ref: "#/components/schemas/PeerChange"}}
@@ -696,7 +801,7 @@ components:
       properties:
         id: {type: string}
         value: {$ref: "#/components/schemas/Object"}
-        version: {type: [integer, "null"], format: int64}
+        version: {$ref: "#/components/schemas/Version"}
         edit_position: {type: integer, format: int64, description: "The newest saved edit of this device that `value` includes beyond `version`"}
         pending: {type: boolean}
         peer_changes: {type: array, items: {$ref: "#/components/schemas/PeerChange"}}
@@ -782,6 +887,7 @@ components:
         if_version: {type: [integer, "null"], format: int64}
         read_version: {type: [integer, "null"], format: int64}
     Batch:
+      description: The changes of one transaction.
       type: object
       required: [writes]
       properties:
@@ -862,9 +968,21 @@ components:
       properties:
         collection: {type: string}
         field:
-          description: A dotted path, or those of an index on several fields.
+          description: >-
+            A dotted path, on which an array contributes each element. An index on several fields has a list of paths,
+            and cannot use `words`.
           oneOf: [{type: string}, {type: array, items: {type: string}, minItems: 1, maxItems: 8}]
-        text: {type: string, enum: [folded, words, exact]}
+        text:
+          type: string
+          enum: [folded, words, exact]
+          default: folded
+          description: >-
+            Folding ignores case, accents and other optional marks, invisible characters, the script of digits, and the
+            interchangeable letters of Arabic, Ethiopic, Burmese, kana and other scripts.
+
+            Words end at Unicode's word boundaries and at punctuation, and also count without it. Within a name, up to
+            three words count with or without their spaces (`de la Cruz`, `Delacruz`), and `Müller` equals `Mueller`. In
+            Korean and in a script without spaces, any run of characters is found.
     Totals:
       type: object
       required: [groups, source, position, complete]
@@ -909,7 +1027,11 @@ components:
           format: int64
           minimum: 0
           writeOnly: true
-          description: Also keep the newest attachments of the records, up to this total size.
+          description: >-
+            Also keep the attachments of the records, newest first, up to this total size. One that exceeds the rest of
+            the size or of the store is skipped. They take at most 16,384 chunks of 256 KiB, and yield their space to
+            records. Following a collection's attachments takes one of the device's subscriptions. A new attachment is
+            downloaded after a second, or after a minute among 100,000; a replaced or deleted one disappears at once.
     HeldAttachments:
       type: object
       required: [max_bytes, stored_count, stored_bytes, complete]
@@ -927,10 +1049,19 @@ components:
         complete: {type: boolean}
         position: {type: [integer, "null"], format: int64}
         age_ms:
-          description: The time since the subscription last had every saved write. Null until it is complete, and if that time is unknown.
+          description: >-
+            The time since the subscription last had every saved write, across restarts. Without changes it reaches 4 s,
+            or 10 ms for each subscribing device. Null during the first load, and after a restart with a clock set back.
           type: [integer, "null"]
           format: int64
-        failure: {oneOf: [{$ref: "#/components/schemas/Error"}, {type: "null"}]}
+        failure:
+          description: >-
+            A permanent failure, such as a dropped index, ends `complete`. `storage_full` has two causes. If the
+            subscription outgrows the cap, or its first load would, it downloads nothing and retries at intervals from
+            10 s to 85 minutes; of overlapping ones, the largest stops first. If the outbox or a full disk has the space
+            of its updates, it keeps its older `position`, unless the oldest write waits for them or a smaller
+            subscription needs the disk.
+          oneOf: [{$ref: "#/components/schemas/Error"}, {type: "null"}]
         attachments: {oneOf: [{$ref: "#/components/schemas/HeldAttachments"}, {type: "null"}]}
     SubscriptionPage:
       type: object
@@ -962,7 +1093,7 @@ components:
       required: [level, code, parameters, headline, details, detail_messages, device_names, progress_percent]
       properties:
         level: {type: string, enum: [ok, warning, critical]}
-        code: {type: string, description: "Stable, such as saving or devices_needed. It may be empty if the server runs 0.4."}
+        code: {type: string, description: "Stable, such as saving or devices_needed. A server of release 0.4 leaves it empty."}
         parameters: {$ref: "#/components/schemas/Object"}
         headline: {type: string}
         details: {type: array, items: {type: string}}
