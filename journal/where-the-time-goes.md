@@ -11,6 +11,8 @@ benchmarks were a second question, because each needs 8 idle cores; they had one
 
 A third question took two idle machines for over an hour: do the import, the merge and the rekey hold at full size? [merge-policy.md](merge-policy.md) and [rekey.md](rekey.md) have the answers.
 A fourth repeated the rows, the camp and each policy.
+A fifth asks whether the camp passes its audit, and whether `on-demand` is ready as quickly at 100 GB. Each needs four machines' memory for an hour.
+A sixth runs the release's campaigns, which take 100 core-hours, and real power losses, pauses and partitions. A seventh measures the release.
 
 ### After the rate probes, the relay and the stored index terms
 

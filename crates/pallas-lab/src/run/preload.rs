@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::attachments::AttachmentSample;
 use super::import::Importer;
+use crate::files;
 use crate::load::HistorySample;
 use crate::load::api::set_suspended;
 use crate::polling::require_within;
@@ -88,6 +89,10 @@ pub async fn preload_site(
     }
     let archive = site.servers[0].get_observation().map(|observation| observation.archive.details.clone());
     site.kill_nodes().await?;
+    if site.has_followers() {
+        // The coordinator needs that space for the record, and that memory if its output is on a memory file system.
+        files::remove_directory(&site.directories.get_data_directory(&site.servers[0].node.name))?;
+    }
 
     let summary = PreloadSummary {
         write_count: model.get_last_position(),
