@@ -10,6 +10,7 @@ use std::process::Command;
 use serde_json::{Value, json};
 
 use crate::harness::{Node, Site, wait_until};
+use crate::level_5_data;
 
 const RELEASE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/releases");
 const DEVICE_COUNT: usize = 7;
@@ -29,6 +30,7 @@ fn run_tar(site: &Site, operation: &str, archive: &Path) {
         "--exclude=*.log",
         "--exclude=*.socket",
         "--exclude=fleet",
+        "--exclude=./primary",
         "--exclude=overwrite-reserve",
         ".",
     ]);
@@ -55,13 +57,16 @@ fn record_release() {
     let writes: Vec<_> = (0..SEALED_PATIENT_COUNT).map(create_put).collect();
     assert_eq!(devices[0].send_request("POST", "/v1/batch", &json!({"writes": writes})).0, 202);
     devices[0].save_write("PUT", "stock/ors", &json!({"count": 1}));
+    level_5_data::add_sealed_data(&mut site, &primary, &devices);
     primary.wait_until_sealed();
     primary.kill();
 
     let mut server = site.create_server("server", "--seal-interval 1h");
     server.start();
     devices[1].save_write("POST", "stock/ors/increment", &json!({"count": 10}));
+    level_5_data::add_unsealed_data(&devices);
     server.kill();
+    level_5_data::add_pending_data(&devices);
     devices[2].enqueue_write("POST", "stock/ors/increment", &json!({"count": 100}));
     devices.iter_mut().for_each(Node::kill);
     site.issue_credential("server", "spare");
@@ -73,6 +78,8 @@ pub struct StoredSite {
     pub devices: Vec<Node>,
     pub site: Site,
     stock_count: u64,
+    /// Only the archives of level 5 have this device.
+    carrier: Option<Node>,
 }
 
 impl StoredSite {
@@ -83,15 +90,18 @@ impl StoredSite {
         let mut devices =
             Vec::from_iter((0..DEVICE_COUNT).map(|index| site.create_device(&format!("device-{index}"), "")));
         run_tar(&site, "-xzf", &get_archive_path(release));
-        let records = site.run_command("export --offline --credential spare.credential --data-dir server");
-        assert!(
-            records.lines().count() == SEALED_PATIENT_COUNT + 1 && records.contains(r#"{"count":11}"#),
-            "{records}"
-        );
+        let export = |collection: &str| {
+            site.run_command(&format!(
+                "export --offline --credential spare.credential --data-dir server --collection {collection}"
+            ))
+        };
+        assert_eq!(export("patients").lines().count(), SEALED_PATIENT_COUNT);
+        assert!(export("stock").contains(r#"{"count":11}"#));
         devices.iter_mut().for_each(Node::start);
         assert_eq!(devices[2].get_status()["pending_writes"], 1);
+        let carrier = (release >= "0.5.0").then(|| level_5_data::open_offline(&mut site, &devices));
         assert!(devices.iter().all(|device| device.get_status()["storage"]["repair_count"] == 0));
-        (Self { devices, site, stock_count: 111 }, server)
+        (Self { devices, site, stock_count: 111, carrier }, server)
     }
 
     /// Saves one more write after the pending one, and reads every record.
@@ -102,10 +112,13 @@ impl StoredSite {
         for index in 0..SEALED_PATIENT_COUNT {
             assert_eq!(self.devices[3].read_confirmed(&format!("patients/p-{index}")), create_patient(index));
         }
+        if self.carrier.is_some() {
+            level_5_data::assert_all_data(&self.devices);
+        }
     }
 }
 
-/// Opens each archive, which gives it format level 4. The stored server then raises the level, and loses its disk.
+/// Opens each archive, which gives it at least format level 4. The stored server then raises the level, and loses its disk.
 fn assert_releases_open(server_name: &str) {
     let names = std::fs::read_dir(RELEASE_DIRECTORY).unwrap().map(|entry| entry.unwrap().file_name());
     let releases = Vec::from_iter(names.map(|name| name.to_str().unwrap().trim_end_matches(".tar.gz").to_owned()));
@@ -115,8 +128,12 @@ fn assert_releases_open(server_name: &str) {
         server.start();
         stored.assert_all_records();
         let status = server.get_status();
-        assert_eq!(status["releases"]["format_level"], 4, "{release}");
-        assert_eq!(status["revoked_keys"].as_array().unwrap().len(), usize::from(release == "0.4.0"), "{release}");
+        assert_eq!(status["releases"]["format_level"], if stored.carrier.is_some() { 5 } else { 4 }, "{release}");
+        assert_eq!(
+            status["revoked_keys"].as_array().unwrap().len(),
+            usize::from(release.as_str() >= "0.4.0" && release != "0.4.0-pre"),
+            "{release}"
+        );
         if server_name == "server" {
             let command = format!("site upgrade --data-dir {server_name} --yes");
             wait_until("the upgrade succeeds", || {

@@ -21,6 +21,7 @@ mod forced_recovery;
 mod handover;
 mod harness;
 mod import_export;
+mod level_5_data;
 mod merges;
 mod mixed_releases;
 mod offline_attachments;

@@ -19,6 +19,13 @@ fn get_archive_status(server: &Node) -> Value {
     server.get_status()["archive"].take()
 }
 
+pub fn wait_until_on_demand(site: &Site) {
+    wait_until("`check` says that the policy is in effect", || {
+        let output = site.create_command("check --data-dir primary").output().unwrap();
+        String::from_utf8(output.stdout).unwrap().contains("on-demand, in effect")
+    });
+}
+
 /// Imports the history under the default policy, and returns once it is rewritten for `on-demand`.
 fn start_site() -> (Site, Node, Vec<Node>) {
     let (site, primary, devices) = Site::start(7);
@@ -30,10 +37,7 @@ fn start_site() -> (Site, Node, Vec<Node>) {
 
     site.run_command("site set restore-policy on-demand --data-dir primary");
 
-    wait_until("`check` says that the policy is in effect", || {
-        let output = site.create_command("check --data-dir primary").output().unwrap();
-        String::from_utf8(output.stdout).unwrap().contains("on-demand, in effect")
-    });
+    wait_until_on_demand(&site);
     (site, primary, devices)
 }
 

@@ -9,8 +9,8 @@ use crate::harness::{Node, Site, wait_for_value, wait_until};
 const SITE_DEVICE_COUNT: usize = 7;
 
 /// A phone that can be started in the field, where it reaches only its team, or at the site, where it reaches only the server.
-struct Phone {
-    node: Node,
+pub struct Phone {
+    pub node: Node,
     peer_address: String,
 }
 
@@ -50,7 +50,7 @@ impl Phone {
         (0..count).map(register).collect()
     }
 
-    fn wait_for_copy_count(&self, write_id: &str, expected: usize) {
+    pub fn wait_for_copy_count(&self, write_id: &str, expected: usize) {
         wait_until(&format!("write {write_id} has {expected} copies"), || {
             let (_, body) = self.node.send_get(&format!("/v1/writes/{write_id}"));
             assert_eq!(body["state"], "pending");
@@ -64,7 +64,7 @@ impl Phone {
     }
 }
 
-fn enrol_team(site: &mut Site, names: impl IntoIterator<Item = String>) -> Vec<Phone> {
+pub fn enrol_team(site: &mut Site, names: impl IntoIterator<Item = String>) -> Vec<Phone> {
     let enrol_phone = |name: String| {
         site.issue_credential("device", &name);
         Phone::enrol(site, &name)
@@ -72,7 +72,7 @@ fn enrol_team(site: &mut Site, names: impl IntoIterator<Item = String>) -> Vec<P
     names.into_iter().map(enrol_phone).collect()
 }
 
-fn start_team_in_field(site: &mut Site, team: &mut [Phone]) {
+pub fn start_team_in_field(site: &mut Site, team: &mut [Phone]) {
     let addresses = Vec::from_iter(team.iter().map(|phone| phone.peer_address.clone()));
     team.iter_mut().for_each(|phone| phone.start_in_field(site, &addresses));
 }
