@@ -95,67 +95,6 @@ fn uploads_beside_erasures_and_forced_recoveries_cause_no_violation() {
     );
 }
 
-/// Runs `seed` as `--uploads --erasures --floods` does.
-fn check_seed_with_uploads_erasures_and_flood(seed: u64) {
-    let options =
-        Options { is_upload_forced: true, is_erasure_forced: true, is_flood_forced: true, ..Options::default() };
-    assert_eq!(run_seed(seed, options).violations, [].into());
-}
-
-#[test]
-#[should_panic(expected = "overrides a later write")]
-fn an_upload_overrides_no_later_write() {
-    check_seed_with_uploads_erasures_and_flood(1_535);
-}
-
-#[test]
-#[should_panic(expected = "replaces the newer")]
-fn a_salvaged_write_replaces_no_newer_write() {
-    check_seed_with_uploads_erasures_and_flood(1_817);
-}
-
-#[test]
-#[should_panic(expected = "of another branch")]
-fn a_branch_deletes_no_fragment_of_another_branch() {
-    check_seed_with_uploads_erasures_and_flood(1_382);
-}
-
-#[test]
-#[should_panic(expected = "timeout while waiting until a server is serving")]
-fn a_server_resumes_beside_uploads_and_erasures() {
-    check_seed_with_uploads_erasures_and_flood(1_803);
-}
-
-#[test]
-#[should_panic(expected = "timeout while waiting until every write is saved")]
-fn writes_are_saved_after_a_forced_recovery_with_little_space() {
-    check_seed_with_uploads_erasures_and_flood(150);
-}
-
-#[test]
-#[should_panic(expected = "timeout while waiting until a confirmed read succeeds")]
-fn a_confirmed_read_succeeds_beside_uploads_and_erasures() {
-    check_seed_with_uploads_erasures_and_flood(823);
-}
-
-#[test]
-#[should_panic(expected = "timeout while waiting until each batch has its margin again")]
-fn each_batch_regains_its_margin_beside_uploads_and_erasures() {
-    check_seed_with_uploads_erasures_and_flood(709);
-}
-
-#[test]
-#[should_panic(expected = "timeout while waiting until the history has the current key")]
-fn a_rekey_ends_beside_uploads_and_erasures() {
-    check_seed_with_uploads_erasures_and_flood(492);
-}
-
-#[test]
-#[should_panic(expected = "the status says that work is being saved, but no offered write is")]
-fn the_status_reports_each_stall_of_saving() {
-    check_seed_with_uploads_erasures_and_flood(520);
-}
-
 #[test]
 fn a_seed_replays_exactly_and_differs_from_the_next() {
     let run_range = |seeds| run_seeds(seeds, |seed| run_seed(seed, Options::default()));

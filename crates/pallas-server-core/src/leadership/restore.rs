@@ -203,8 +203,9 @@ impl Leadership {
             value.open_extent(tail.placed_end, extent);
             value.epoch_history.push(start);
             value.epoch_history.drain(..value.epoch_history.len().saturating_sub(MAX_EPOCH_HISTORY));
-            value.loss_reports.extend(loss_report);
-            value.branches.extend(base);
+            if let Some((report, base)) = loss_report.zip(base) {
+                value.add_loss_report(report, base);
+            }
         });
         Some(())
     }

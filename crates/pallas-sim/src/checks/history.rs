@@ -60,6 +60,8 @@ struct IssuedWrite {
     obligation: Obligation,
     /// The number of orders before the write.
     branch_index: usize,
+    /// The number of writes that were issued before it.
+    issue_index: usize,
 }
 
 impl IssuedWrite {
@@ -127,12 +129,13 @@ impl History {
         predecessor: Option<WriteId>,
         changes: Vec<Change>,
     ) {
-        let branch_index = self.ordered_branches.len();
+        let (branch_index, issue_index) = (self.ordered_branches.len(), self.writes.len());
         let previous = self.writes.insert(
             id,
             IssuedWrite {
                 device,
                 branch_index,
+                issue_index,
                 predecessor,
                 changes,
                 replacement: None,
@@ -312,12 +315,16 @@ impl History {
         let may_differ = self.erasures.check_last_entry(environment, &log.entries, is_salvaged)
             || is_erased && entry.value.is_empty();
         // A salvage leaves the progress that a later part of the upload has set.
+        let is_later_part = |other: &LogEntry| {
+            let pair = self.writes.get(&other.write_id).zip(write);
+            other.outcome.is_effective() && pair.is_some_and(|(other, write)| other.issue_index > write.issue_index)
+        };
         let is_superseded = |change: &Change| {
             // `is_salvaged` holds for any entry of `ORIGIN_COLLECTION`, so it is not sufficient.
             self.salvaged_writes.contains(&(epoch.branch(), id))
                 && (&*entry.key.collection, entry.operation) == (ORIGIN_COLLECTION, Operation::Delete)
                 && is_progress_key(&change.key)
-                && log.entries.iter().any(|other| other.key == change.key && other.outcome.is_effective())
+                && log.entries.iter().any(|other| other.key == change.key && is_later_part(other))
         };
         // Only the server's updates of markers are not issued.
         let is_as_issued = may_differ && write.is_none() && offset == 0

@@ -9,6 +9,7 @@ use pallas_server_core::archive::{ArchiveEffect, ArchiveEvent, JobId, Work, Work
 use pallas_server_core::{Effect, EncryptedBatch, Event, Server, ServerState, StoreEvent};
 use pallas_wire::acceptor_message::AcceptorResponse;
 use pallas_wire::client_message::ClientReply;
+use pallas_wire::collection::CHUNK_COLLECTION;
 use pallas_wire::holder_message::HolderResponse;
 use pallas_wire::ids::{BatchPosition, ConnectionId, Epoch};
 use pallas_wire::message::{DeviceBody, DeviceMessage, ServerBody, ServerMessage};
@@ -34,8 +35,11 @@ pub(crate) struct StallMonitor {
     chunk_batches: BTreeMap<BatchPosition, Hash>,
     acknowledgements: BTreeMap<(ExtentId, BatchPosition), BTreeSet<ConnectionId>>,
     revoked_connections: Vec<ConnectionId>,
-    content_jobs: BTreeSet<JobId>,
-    content_stripes: BTreeSet<Hash>,
+    /// The id of the chunk that each of `large_writes` puts.
+    chunk_ids: BTreeMap<WriteId, String>,
+    /// The ids of the chunks of each job and stripe of content.
+    content_jobs: BTreeMap<JobId, Vec<String>>,
+    content_stripes: BTreeMap<Hash, Vec<String>>,
     /// The fragments of `content_stripes` that any device has stored. Storing one again is no progress.
     stored_fragments: BTreeSet<FragmentId>,
 }
@@ -50,6 +54,8 @@ impl StallMonitor {
                 for write in request.list_writes() {
                     self.offers.insert((connection, write.id), (epoch, now));
                     self.large_writes.extend(write.is_bulk().then_some((connection, write.id)));
+                    let chunk = write.changes.first().filter(|change| change.key.collection == CHUNK_COLLECTION);
+                    self.chunk_ids.extend(chunk.map(|chunk| (write.id, chunk.key.id.clone())));
                 }
             }
             Event::Message {
@@ -76,17 +82,16 @@ impl StallMonitor {
                         ..
                     },
                 ..
-            } if self.content_stripes.contains(&id.stripe) && self.stored_fragments.insert(id) => {
-                let waiting = self
-                    .offers
-                    .iter_mut()
-                    .filter(|((connection, _), _)| self.large_writes.iter().any(|(other, _)| other == connection));
-                waiting.for_each(|(_, (_, time))| *time = now);
+            } if self.content_stripes.contains_key(&id.stripe) && self.stored_fragments.insert(id) => {
+                for (connection, write_id) in self.large_writes.clone() {
+                    let chunk_id = self.chunk_ids.get(&write_id);
+                    if chunk_id.is_some_and(|chunk_id| self.content_stripes[&id.stripe].contains(chunk_id)) {
+                        self.restart_timers(now, connection, write_id);
+                    }
+                }
             }
-            Event::Archive(ArchiveEvent::Finished { job, result: Ok(WorkOutput::Built { ref stripes, .. }) })
-                if self.content_jobs.remove(&job) =>
-            {
-                self.content_stripes.extend(stripes.iter().map(|stripe| stripe.hash));
+            Event::Archive(ArchiveEvent::Finished { job, result: Ok(WorkOutput::Built { ref stripes, .. }) }) => {
+                self.content_stripes.extend(self.content_jobs.remove(&job).map(|ids| (stripes[0].hash, ids)));
             }
             Event::BatchDurable(hash) if self.chunk_batches.values().any(|other| *other == hash) => {
                 self.offers.values_mut().for_each(|(_, time)| *time = now)
@@ -102,8 +107,8 @@ impl StallMonitor {
     }
 
     pub fn observe_effect(&mut self, effect: &Effect) {
-        if let Effect::Archive(ArchiveEffect::Run { job, work: Work::BuildContent { .. }, .. }) = effect {
-            self.content_jobs.insert(*job);
+        if let Effect::Archive(ArchiveEffect::Run { job, work: Work::BuildContent { chunks, .. }, .. }) = effect {
+            self.content_jobs.insert(*job, chunks.iter().map(|chunk| chunk.id.clone()).collect());
         }
         if let Effect::Send {
             connection,
@@ -118,12 +123,19 @@ impl StallMonitor {
     pub fn observe_waiting_writes(&mut self, now: Instant, history: &History, server: &Server) {
         self.large_writes.retain(|&(_, write_id)| !history.is_logged(server.archive().epoch().branch(), write_id));
         let is_reported = server.archive().get_space_status().is_some_and(|space| space.waiting_device_count > 0);
-        for &(large_connection, large_id) in self.large_writes.iter().filter(|_| is_reported) {
-            for (&(connection, write_id), (_, time)) in &mut self.offers {
-                let is_earlier = write_id.producer == large_id.producer && write_id.sequence < large_id.sequence;
-                if connection == large_connection && !is_earlier {
-                    *time = now;
-                }
+        if is_reported {
+            for (connection, write_id) in self.large_writes.clone() {
+                self.restart_timers(now, connection, write_id);
+            }
+        }
+    }
+
+    /// Counts progress for the write `large_id`, and for the writes of `large_connection` that wait behind it.
+    fn restart_timers(&mut self, now: Instant, large_connection: ConnectionId, large_id: WriteId) {
+        for (&(connection, write_id), (_, time)) in &mut self.offers {
+            let is_earlier = write_id.producer == large_id.producer && write_id.sequence < large_id.sequence;
+            if connection == large_connection && !is_earlier {
+                *time = now;
             }
         }
     }

@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use pallas_codec::entry::{LogEntry, Operation, Outcome, RecordKey, WriteId};
 use pallas_codec::hash::Hash;
+use pallas_server_core::annotation::is_generated_by_salvage;
 use pallas_wire::attachment::{ATTACHMENT_CHUNK_BYTES, Attachment, get_progress_id, is_progress_key};
 use pallas_wire::collection::{ATTACHMENT_COLLECTION, CHUNK_COLLECTION};
 use pallas_wire::ids::BranchId;
@@ -14,6 +15,7 @@ use pallas_wire::register::RegisterValue;
 use pallas_wire::stripe::Stripe;
 
 use super::History;
+use super::erasure::iter_markers;
 use crate::environment::{Environment, Situation};
 use crate::violation::Check;
 
@@ -96,8 +98,16 @@ impl UploadMonitor {
         // Damage to the author's store may have taken the placeholder, which its app is told (rule W3).
         let is_placeholder = |other: &LogEntry| Some(other.write_id) == *placeholder && other.outcome != Outcome::Lost;
         let Some(start) = earlier.iter().rposition(is_placeholder) else { return };
+        // An erasure of the previous descriptor is no write of the name, so it does not prevent an adoption (rule F8).
+        let is_adopted_after_erasure = |other: &LogEntry| {
+            is_generated_by_salvage(entry.write_id)
+                && iter_markers(earlier).any(|(_, marker)| marker.write_id == other.write_id)
+        };
         let is_overriding = earlier[start + 1..].iter().any(|other| {
-            other.key.id == entry.key.id && other.write_id != entry.write_id && other.outcome.is_effective()
+            other.key.id == entry.key.id
+                && other.write_id != entry.write_id
+                && other.outcome.is_effective()
+                && !is_adopted_after_erasure(other)
         });
         environment.require(
             Check::Rule("A4"),

@@ -7,7 +7,7 @@ use pallas_codec::entry::WritePosition;
 use pallas_codec::hash::Hash;
 use serde::{Deserialize, Serialize};
 
-use super::{EpochStart, Extent, RegisterValue, Version};
+use super::{EpochStart, Extent, LossReport, RegisterValue, Version};
 use crate::ids::{BranchId, Epoch, get_branch_label};
 use crate::stripe::{ArchiveRoot, Stamp};
 
@@ -88,6 +88,19 @@ impl Branch {
     pub fn succeeds(&self, version: Version) -> bool {
         self.version.epoch.branch() == version.epoch.branch() && self.version > version
     }
+
+    /// Makes the sealed positions above `position` missing, although the recording log had shared them.
+    fn add_shared_range(&mut self, position: WritePosition) {
+        let sealed = self.archive.sealed.write;
+        if self.is_base() || self.archive.manifest.is_none() || position >= self.fork_position.min(sealed) {
+            return;
+        }
+        self.missing_ranges.retain_mut(|range| {
+            *range = *range.start()..=position.min(*range.end());
+            !range.is_empty()
+        });
+        self.missing_ranges.push(WritePosition(position.0 + 1)..=sealed);
+    }
 }
 
 impl RegisterValue {
@@ -112,8 +125,11 @@ impl RegisterValue {
         for inherited in &other.branches {
             let has_sources = !inherited.missing_ranges.is_empty() || !inherited.extents.is_empty();
             if has_sources && !self.covers_version(inherited.version) {
-                let fork_position = fork_position.min(inherited.fork_position);
-                self.branches.push(Branch { fork_position, ..inherited.clone() });
+                let mut state = inherited.clone();
+                // `other` may have these writes only in batches, which may be lost.
+                state.add_shared_range(fork_position.max(sealed));
+                state.fork_position = fork_position.min(state.fork_position);
+                self.branches.push(state);
             }
         }
         let reports = other.loss_reports.iter().filter(|report| !self.loss_reports.contains(report));
@@ -131,6 +147,16 @@ impl RegisterValue {
             counts: SalvageCounts::default(),
         });
         self.remove_superseded_branches();
+    }
+
+    /// Records a forced recovery. It may cut the tail before writes that this log had shared with a recorded state.
+    pub fn add_loss_report(&mut self, report: LossReport, base: Branch) {
+        for state in self.branches.iter_mut().filter(|state| !state.is_base()) {
+            state.add_shared_range(report.restore_point);
+            state.fork_position = state.fork_position.min(report.restore_point);
+        }
+        self.loss_reports.push(report);
+        self.branches.push(base);
     }
 
     /// Lists the unsalvaged positions up to `last` of the stripes that orders gave up, in order and without overlaps.
@@ -273,26 +299,66 @@ pub struct LostStripes {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::register::{LossReport, Membership};
+    use crate::register::Membership;
+    use crate::stripe::{Stripe, StripeContent};
 
     /// Starts the next epoch of `value` in `generation`, and keeps only 32 in its history.
     fn start_epoch(value: &mut RegisterValue, generation: u16, restore_point: u64) {
         let epoch = Epoch { generation, number: value.version().epoch.number + 1 };
         let restore_point = WritePosition(restore_point);
         if generation != value.version().epoch.generation {
-            value.branches.push(Branch::from_base(value, &LostStripes::default()));
             let (excluded_devices, incomplete_ranges, quarantined_extents) = Default::default();
-            value.loss_reports.push(LossReport {
-                epoch,
-                excluded_devices,
-                restore_point,
-                incomplete_ranges,
-                quarantined_extents,
-            });
+            let report = LossReport { epoch, excluded_devices, restore_point, incomplete_ranges, quarantined_extents };
+            value.add_loss_report(report, Branch::from_base(value, &LostStripes::default()));
         }
         value.membership.version = Version { epoch, counter: 1 };
         value.epoch_history.push(EpochStart { epoch, restore_point });
         value.epoch_history.drain(..value.epoch_history.len().saturating_sub(32));
+    }
+
+    /// Returns a value of generation 0 that has sealed position 10, and a later one that has sealed position 50.
+    fn create_values() -> (RegisterValue, RegisterValue) {
+        let (genesis, version, voter_sets, revocations, format_level) = Default::default();
+        let mut base =
+            RegisterValue::from_genesis(Membership { genesis, version, voter_sets, revocations, format_level });
+        start_epoch(&mut base, 0, 0);
+        base.archive.sealed.write = WritePosition(10);
+        base.archive.manifest = Some(Stripe::new(StripeContent::new(Hash::default(), 1), 1, Vec::new()));
+        let mut later = base.clone();
+        (later.membership.version.counter, later.archive.sealed.write) = (2, WritePosition(50));
+        (base, later)
+    }
+
+    fn assert_missing_range(value: &RegisterValue, version: Version, fork_position: u64, range: RangeInclusive<u64>) {
+        let state = value.branches.iter().find(|state| state.version == version).unwrap();
+        assert_eq!(state.fork_position, WritePosition(fork_position));
+        assert_eq!(state.missing_ranges, [WritePosition(*range.start())..=WritePosition(*range.end())]);
+    }
+
+    #[test]
+    fn a_second_order_that_cuts_the_tail_lowers_the_fork_position_of_a_recorded_state() {
+        for first_restore_point in [30, 60] {
+            let (mut own, other) = create_values();
+            start_epoch(&mut own, 1, first_restore_point);
+            own.add_branch(&other);
+
+            start_epoch(&mut own, 2, 20);
+
+            assert_missing_range(&own, other.version(), 20, 21..=50);
+        }
+    }
+
+    #[test]
+    fn an_inherited_state_supplies_the_positions_that_its_recorder_has_not_sealed() {
+        let (mut own, inherited) = create_values();
+        let mut recorder = own.clone();
+        start_epoch(&mut recorder, 1, 30);
+        recorder.add_branch(&inherited);
+        start_epoch(&mut own, 2, 20);
+
+        own.add_branch(&recorder);
+
+        assert_missing_range(&own, inherited.version(), 20, 21..=50);
     }
 
     #[test]
