@@ -45,6 +45,14 @@ impl HostConfig {
         }
     }
 
+    pub(super) fn apply_rekey_order(&self, server: NodeId, order: &[u8]) -> Result<()> {
+        let mut order_file = tempfile::NamedTempFile::new()?;
+        order_file.write_all(order)?;
+        let mut command = self.process_group.create_command(&self.binary);
+        command.args(["site", "rekey", "--apply"]).arg(order_file.path());
+        process::run_command(command.arg("--data-dir").arg(self.get_data_directory(server)))
+    }
+
     fn select_binary(&self, node: NodeId, launch: Launch) -> &Path {
         let other = &self.scenario.other_binary;
         let runs_other = match node {

@@ -55,6 +55,9 @@ pub enum NodeAction {
     Snapshot,
     CopyTo(NodeId),
     SetDiskFull(bool),
+    ApplyRekey {
+        order: Vec<u8>,
+    },
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]

@@ -107,6 +107,7 @@ impl Supervisor {
             NodeAction::Snapshot => self.copy_data_directory(node, &snapshot_directory),
             NodeAction::CopyTo(clone) => self.copy_data_directory(node, &self.config.get_data_directory(clone)),
             NodeAction::SetDiskFull(is_full) => shim.set_disk_fault(DiskFault::Full, is_full),
+            NodeAction::ApplyRekey { order } => self.config.apply_rekey_order(node, &order),
         }
     }
 

@@ -74,10 +74,13 @@ impl Fleet {
         Ok(std::fs::rename(new_path, path)?)
     }
 
-    pub(super) fn rekey_site(&self, server_name: &str) -> Result<()> {
-        let mut command = self.create_command(&["site", "rekey", "--site", &self.site_name, "--data-dir"]);
-        command.arg(self.directories.get_data_directory(server_name));
-        self.run_fleet_command(command)
+    pub(super) fn sign_rekey_order(&self) -> Result<Vec<u8>> {
+        let directory = tempfile::tempdir()?;
+        let path = directory.path().join("order");
+        let mut command = self.create_command(&["site", "rekey", "--site", &self.site_name, "--output"]);
+        command.arg(&path);
+        self.run_fleet_command(command)?;
+        Ok(std::fs::read(path)?)
     }
 
     /// Issues the credential of a server that has none, for this site or for `site_name` in the same fleet.

@@ -219,7 +219,9 @@ impl Site {
                 self.execute_step(node, NodeAction::Snapshot).await
             }
             ServerAction::Rollback => self.stop_node(node, Fault::Rollback, Some(NodeAction::Rollback)).await,
-            ServerAction::Rekey => self.fleet.rekey_site(&node.name),
+            ServerAction::Rekey => {
+                self.execute_step(node, NodeAction::ApplyRekey { order: self.fleet.sign_rekey_order()? }).await
+            }
             ServerAction::Pause => self.set_paused(node, true).await,
             ServerAction::Resume => self.set_paused(node, false).await,
         }
