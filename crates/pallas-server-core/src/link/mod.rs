@@ -76,6 +76,10 @@ impl Link {
             (self.queue.apply_inheritance(now, transfer), self.costs.get_rounded_cost(transfer.holder));
         let blocked_until = self.queue.find_blocked_time(transfer.class);
         let class = transfer.class;
+        if let Some(retry_time) = self.queue.find_yield_time(now, transfer) {
+            self.queue.submit_flow(class, transfer.flow, retry_time);
+            return Err(retry_time);
+        }
         // Short turns that yield to the queue which they cause use only half of an idle link. Among hidden stations, few
         // requests may arrive because many wait.
         let is_alone = class == Class::Copy
@@ -121,6 +125,7 @@ impl Link {
     /// [`AirtimeScheduler::cancel_turn`]. One that it abandons delays others only until its timeout.
     pub fn start_turn(&mut self, now: Instant, grant: Grant, byte_count: u64) -> TurnId {
         let request = TurnRequest::new(grant.transfer, self.get_cell(grant.transfer.holder), grant.cost);
+        self.queue.charge_airtime(grant.transfer, grant.cost.get_airtime(byte_count));
         self.scheduler.start_turn(now, request, byte_count)
     }
 

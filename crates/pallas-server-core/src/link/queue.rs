@@ -74,6 +74,9 @@ pub(super) struct TransferQueue {
     waiting: BTreeMap<(Class, Flow), Instant>,
     /// When each inheritance expires.
     inheritances: BTreeMap<(Flow, Class), Instant>,
+    /// The flows of maintenance share its airtime equally, by start-time fair queueing with these virtual times.
+    maintenance_times: BTreeMap<Flow, Duration>,
+    last_maintenance_start: Duration,
 }
 
 impl TransferQueue {
@@ -83,6 +86,24 @@ impl TransferQueue {
 
     pub fn remove_flow(&mut self, class: Class, flow: Flow) {
         self.waiting.remove(&(class, flow));
+    }
+
+    pub fn charge_airtime(&mut self, transfer: Transfer, airtime: Duration) {
+        if transfer.class == Class::Maintenance {
+            let time = self.maintenance_times.entry(transfer.flow).or_default();
+            self.last_maintenance_start = self.last_maintenance_start.max(*time);
+            *time = self.last_maintenance_start + airtime;
+        }
+    }
+
+    /// Returns until when `transfer` leaves the next turn to a flow of maintenance that has had less airtime.
+    pub fn find_yield_time(&self, now: Instant, transfer: Transfer) -> Option<Instant> {
+        let is_ahead = |&(&(class, flow), &expiry): &(&(Class, Flow), &Instant)| {
+            [class, transfer.class] == [Class::Maintenance; 2]
+                && expiry > now
+                && self.maintenance_times.get(&flow) < self.maintenance_times.get(&transfer.flow)
+        };
+        self.waiting.iter().filter(is_ahead).map(|(_, &expiry)| expiry).min()
     }
 
     /// Returns until when transfers of a higher class than `class` wait.

@@ -24,8 +24,8 @@ use super::stripe::StripeSink;
 use super::view::View;
 use super::{PositionRange, RecordStore, get_next_position};
 
-/// A seal and a few merges can await their commit at once. Older builds were abandoned.
-const MAX_BUILT_SEGMENTS: usize = 4;
+/// Two seals, two merges and a few staged results can await their commit at once. Older builds were abandoned.
+const MAX_BUILT_SEGMENTS: usize = 8;
 
 impl RecordStore {
     /// Encodes the entries at `positions` as the stripes of one segment, whether they are sealed, saved or staged.

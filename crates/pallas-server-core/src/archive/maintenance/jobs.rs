@@ -161,6 +161,10 @@ impl Jobs {
         self.unfinished.values().any(|&other| other == kind)
     }
 
+    pub fn count_unfinished(&self, kind: JobKind) -> usize {
+        self.unfinished.values().filter(|&&other| other == kind).count()
+    }
+
     /// Returns whether a job of `kind` may start: there is no other, and the last did not fail just now.
     pub fn may_start(&self, context: &mut Context, kind: JobKind) -> bool {
         !self.has_unfinished(kind) && self.is_retry_due(context, kind)

@@ -51,8 +51,16 @@ enum Survey {
     Finished { unmerged_positions: Option<RangeInclusive<WritePosition>> },
 }
 
+/// A merge that started while no other was unfinished.
+struct RunningMerge {
+    job: JobId,
+    end_position: WritePosition,
+    started_at: Instant,
+}
+
 pub(super) struct Merger {
     survey: Survey,
+    running: Option<RunningMerge>,
     /// False once a survey has found nothing to do, until the next finds something or the restore policy changes.
     pub may_have_unmerged_segment: bool,
     /// When each staged segment was staged, by its first position.
@@ -67,6 +75,7 @@ impl Merger {
     pub fn new() -> Self {
         Self {
             survey: Survey::Due,
+            running: None,
             may_have_unmerged_segment: true,
             staged_at: BTreeMap::new(),
             is_check_due: true,
@@ -126,7 +135,13 @@ impl Merger {
         manifest: &Manifest,
         excluded_positions: &BTreeSet<WritePosition>,
     ) {
-        if !self.is_check_due || context.now < self.paused_until || !jobs.may_start(context, JobKind::Merge) {
+        if !self.is_check_due || context.now < self.paused_until {
+            return;
+        }
+        let slow_merge_end = self.find_slow_merge_end(context, jobs);
+        if jobs.count_unfinished(JobKind::Merge) > usize::from(slow_merge_end.is_some())
+            || !jobs.is_retry_due(context, JobKind::Merge)
+        {
             return;
         }
         if manifest.segments.len() < MAX_DRAIN_SEGMENT_COUNT && !context.is_due(context.state.early_seal_time) {
@@ -141,13 +156,15 @@ impl Merger {
         let planner = Planner::new(context, manifest, Redundancy::measure(context.presence, manifest));
         let is_staged = |input: &Segment| manifest.staged_segments.iter().any(|staged| staged.contains(input));
         let is_excluded = |input: &Segment| excluded_positions.range(input.positions.clone()).next().is_some();
-        let is_busy = |input: &Segment| is_staged(input) || is_excluded(input);
+        let is_busy =
+            |input: &Segment| is_staged(input) || is_excluded(input) || Some(*input.positions.end()) <= slow_merge_end;
         let (policy, segments) = (context.config.merge_policy, &manifest.segments);
         let raw_sizes: Vec<u64> = segments.iter().map(|segment| segment.raw_bytes).collect();
         // A full merge waits for recent results, and no tier merge may stage another meanwhile.
         let is_promotion_near = !segments.first().is_some_and(is_staged)
             && self.staged_at.values().all(|&time| context.now - time < context.config.presence_slot);
         if (manifest.staged_segments.is_empty() || is_promotion_near)
+            && slow_merge_end.is_none()
             && excluded_positions.is_empty()
             && unmerged.is_none()
             && policy.is_full_merge_due(&raw_sizes)
@@ -158,7 +175,7 @@ impl Merger {
                 return;
             }
             self.last_full_merge_at = Some(context.now);
-            return start_merge(context, jobs, manifest, segments, min_data_count);
+            return self.start_merge(context, jobs, manifest, segments, min_data_count);
         }
         let has_base = raw_sizes.first().is_some_and(|&raw_bytes| policy.is_base(raw_bytes));
         let mut start = usize::from(has_base);
@@ -177,15 +194,49 @@ impl Merger {
             if let Some(min_data_count) =
                 choose_merge_data_count(context, manifest, &planner, &segments[indexes.clone()])
             {
-                return start_merge(context, jobs, manifest, &segments[indexes], min_data_count);
+                return self.start_merge(context, jobs, manifest, &segments[indexes], min_data_count);
             }
             start = indexes.start + 1;
         }
         // The steps may take hours, so the short merges above go first.
-        if let Some(inputs) = unmerged.filter(|input| !is_busy(input)).map(std::slice::from_ref)
+        if let Some(inputs) =
+            unmerged.filter(|input| !is_busy(input) && slow_merge_end.is_none()).map(std::slice::from_ref)
             && let Some(min_data_count) = choose_merge_data_count(context, manifest, &planner, inputs)
         {
-            start_merge(context, jobs, manifest, inputs, min_data_count);
+            self.start_merge(context, jobs, manifest, inputs, min_data_count);
+        }
+    }
+
+    /// Returns the last position of a merge that is still being placed after a seal interval. On a busy link that can
+    /// take half an hour, so the newer segments are merged among themselves meanwhile, one job at a time.
+    fn find_slow_merge_end(&self, context: &Context, jobs: &Jobs) -> Option<WritePosition> {
+        let RunningMerge { job, end_position, started_at } = *self.running.as_ref()?;
+        (jobs.is_running(job) && jobs.is_built(job) && context.now - started_at >= context.config.seal_interval)
+            .then_some(end_position)
+    }
+
+    fn start_merge(
+        &mut self,
+        context: &mut Context,
+        jobs: &mut Jobs,
+        manifest: &Manifest,
+        inputs: &[Segment],
+        min_data_count: u8,
+    ) {
+        let end_position = *inputs[inputs.len() - 1].positions.end();
+        let positions = *inputs[0].positions.start()..=end_position;
+        let purpose = Purpose::Merge { positions: positions.clone(), min_data_count, space_use: SpaceUse::Bulk };
+        let job = if let Some(step_bytes) = choose_step_bytes(context, manifest, inputs) {
+            let balances = context.compute_balances(manifest);
+            let max_bytes = step_bytes.min(balances.compute_max_bytes(SpaceUse::Surplus) / 2);
+            let max_block_bytes = balances.compute_max_block_bytes();
+            tracing::info!(?positions, input_count = inputs.len(), max_bytes, "merging a key range");
+            jobs.start_build(context, purpose, Work::MergeKeyRange { positions, max_bytes, max_block_bytes })
+        } else {
+            jobs.start_segment_build(context, manifest, purpose, positions)
+        };
+        if jobs.count_unfinished(JobKind::Merge) == 1 {
+            self.running = Some(RunningMerge { job, end_position, started_at: context.now });
         }
     }
 
@@ -256,20 +307,6 @@ impl Merger {
         }
         edits
     }
-}
-
-fn start_merge(context: &mut Context, jobs: &mut Jobs, manifest: &Manifest, inputs: &[Segment], min_data_count: u8) {
-    let positions = *inputs[0].positions.start()..=*inputs[inputs.len() - 1].positions.end();
-    let purpose = Purpose::Merge { positions: positions.clone(), min_data_count, space_use: SpaceUse::Bulk };
-    let Some(step_bytes) = choose_step_bytes(context, manifest, inputs) else {
-        jobs.start_segment_build(context, manifest, purpose, positions);
-        return;
-    };
-    let balances = context.compute_balances(manifest);
-    let max_bytes = step_bytes.min(balances.compute_max_bytes(SpaceUse::Surplus) / 2);
-    let max_block_bytes = balances.compute_max_block_bytes();
-    tracing::info!(?positions, input_count = inputs.len(), max_bytes, "merging a key range");
-    jobs.start_build(context, purpose, Work::MergeKeyRange { positions, max_bytes, max_block_bytes });
 }
 
 /// Returns the size of one step of the merge of `inputs`, or `None` if they are merged at once.

@@ -31,6 +31,8 @@ const TIMEOUT_AIRTIME_MULTIPLE: u32 = 12;
 const MAX_TIMEOUT_DOUBLINGS: u32 = 4;
 /// A seal whose placement takes longer may be falling behind the writes, so it gets all time that requests leave.
 const MAX_SEAL_DURATION: Duration = Duration::from_secs(8);
+/// Repairs and merges share the turns that other jobs leave. A repair gets this many bytes for each byte of a merge.
+const REPAIR_WEIGHT: u64 = 2;
 
 /// The stripes of one job. A stripe may already have locations, to which the placer adds.
 pub struct Placement {
@@ -78,6 +80,12 @@ struct ActiveStripe {
     next_round_at: Instant,
 }
 
+impl ActiveStripe {
+    fn has_unsent_fragments(&self) -> bool {
+        !self.round.unsent.is_empty()
+    }
+}
+
 /// The fields of a [`Placement`] that its plans depend on.
 #[derive(Clone, Copy)]
 struct Targets {
@@ -92,12 +100,16 @@ struct JobState {
     active: Vec<ActiveStripe>,
     finished: Vec<Stripe>,
     first_send_time: Option<Instant>,
+    /// The weighted bytes that a repair or merge has sent (start-time fair queueing).
+    virtual_bytes: u64,
 }
 
 pub struct Placer {
     epoch: Epoch,
     /// The most urgent kind first.
     jobs: BTreeMap<(JobKind, JobId), JobState>,
+    /// The `virtual_bytes` at the start of the last fragment of a repair or merge. An idle job saves no credit below it.
+    virtual_bytes: u64,
     pub class: Class,
     /// The holders that have not answered a request in time. They get no more until they do.
     unresponsive: BTreeSet<HolderId>,
@@ -110,6 +122,7 @@ impl Placer {
         Self {
             epoch,
             jobs: BTreeMap::new(),
+            virtual_bytes: 0,
             class: Class::Maintenance,
             unresponsive: BTreeSet::new(),
             sent_bytes: BTreeMap::new(),
@@ -123,6 +136,7 @@ impl Placer {
             active: Vec::new(),
             finished: Vec::new(),
             first_send_time: None,
+            virtual_bytes: 0,
         };
         self.jobs.insert((kind, job), state);
     }
@@ -189,47 +203,52 @@ impl Placer {
     fn send_fragments(&mut self, context: &mut Context) {
         // Content has a class of its own, so it neither waits for other jobs nor holds them up.
         for is_content in [false, true] {
-            self.send_fragments_of(context, is_content);
+            while self.send_next_fragment(context, is_content) {}
         }
     }
 
-    fn send_fragments_of(&mut self, context: &mut Context, is_content: bool) {
-        for (&(kind, job), state) in
-            self.jobs.iter_mut().filter(|((kind, _), _)| (*kind == JobKind::Content) == is_content)
-        {
-            for ActiveStripe { stripe, round, round_count, .. } in &mut state.active {
-                let store_timeout =
-                    STORE_TIMEOUT * (1 << round_count.saturating_sub(MAX_ROUNDS).min(MAX_TIMEOUT_DOUBLINGS));
-                while let Some((location, data)) = round.unsent.pop_front() {
-                    if !context.presence.is_online(location.holder) || self.unresponsive.contains(&location.holder) {
-                        round.has_failure = true;
-                        continue;
-                    }
-                    // A seal ends only with the commit of its manifest.
-                    let (flow, class) = match kind {
-                        JobKind::Seal | JobKind::Manifest => (Flow::Seal, self.class),
-                        JobKind::Content => (Flow::ContentPlacement, Class::Attachment),
-                        _ => (Flow::Placement, self.class),
-                    };
-                    let byte_count = data.len() as u64;
-                    if kind == JobKind::Seal
-                        && context.now - *state.first_send_time.get_or_insert(context.now) > MAX_SEAL_DURATION
-                    {
-                        context.link.inherit_class(context.now, Flow::Seal, Class::Subscription);
-                    }
-                    let Some(grant) = context.poll_grant(Transfer::new(flow, class, location.holder)) else {
-                        return round.unsent.push_front((location, data));
-                    };
-                    *self.sent_bytes.entry(if is_content { JobKind::Seal } else { kind }).or_default() += byte_count;
-                    let timeout = store_timeout + grant.cost.get_airtime(byte_count) * TIMEOUT_AIRTIME_MULTIPLE;
-                    let turn = context.link.start_turn(context.now, grant, byte_count);
-                    round.sent.push(SentFragment { location, expires_at: context.now + timeout, turn });
-                    let (id, stamp) =
-                        (stripe.get_fragment_id(location.index), Stamp { epoch: self.epoch, placement: job.0 });
-                    context.send_request(location.holder, HolderRequest::Store { id, stamp, data });
-                }
-            }
+    /// Returns false if no job has an unsent fragment, or the link grants no turn yet.
+    fn send_next_fragment(&mut self, context: &mut Context, is_content: bool) -> bool {
+        let jobs = self.jobs.iter_mut().filter(|((kind, _), state)| {
+            (*kind == JobKind::Content) == is_content && state.active.iter().any(ActiveStripe::has_unsent_fragments)
+        });
+        let next = jobs.min_by_key(|((kind, _), state)| (JobKind::Repair.min(*kind), state.virtual_bytes));
+        let Some((&(kind, job), state)) = next else { return false };
+        let active = state.active.iter_mut().find(|active| active.has_unsent_fragments());
+        let Some(ActiveStripe { stripe, round, round_count, .. }) = active else { return false };
+        let Some((location, data)) = round.unsent.pop_front() else { return false };
+        if !context.presence.is_online(location.holder) || self.unresponsive.contains(&location.holder) {
+            round.has_failure = true;
+            return true;
         }
+        // A seal ends only with the commit of its manifest.
+        let (flow, class) = match kind {
+            JobKind::Seal | JobKind::Manifest => (Flow::Seal, self.class),
+            JobKind::Content => (Flow::ContentPlacement, Class::Attachment),
+            _ => (Flow::Placement, self.class),
+        };
+        if kind == JobKind::Seal && context.now - *state.first_send_time.get_or_insert(context.now) > MAX_SEAL_DURATION
+        {
+            context.link.inherit_class(context.now, Flow::Seal, Class::Subscription);
+        }
+        let Some(grant) = context.poll_grant(Transfer::new(flow, class, location.holder)) else {
+            round.unsent.push_front((location, data));
+            return false;
+        };
+        let byte_count = data.len() as u64;
+        *self.sent_bytes.entry(if is_content { JobKind::Seal } else { kind }).or_default() += byte_count;
+        if kind >= JobKind::Repair {
+            self.virtual_bytes = self.virtual_bytes.max(state.virtual_bytes);
+            state.virtual_bytes =
+                self.virtual_bytes + byte_count * if kind == JobKind::Repair { 1 } else { REPAIR_WEIGHT };
+        }
+        let timeout = STORE_TIMEOUT * (1 << round_count.saturating_sub(MAX_ROUNDS).min(MAX_TIMEOUT_DOUBLINGS))
+            + grant.cost.get_airtime(byte_count) * TIMEOUT_AIRTIME_MULTIPLE;
+        let turn = context.link.start_turn(context.now, grant, byte_count);
+        round.sent.push(SentFragment { location, expires_at: context.now + timeout, turn });
+        let (id, stamp) = (stripe.get_fragment_id(location.index), Stamp { epoch: self.epoch, placement: job.0 });
+        context.send_request(location.holder, HolderRequest::Store { id, stamp, data });
+        true
     }
 
     fn find_active_stripe(&mut self, job: JobId, hash: Hash) -> Option<&mut ActiveStripe> {

@@ -9,6 +9,7 @@ mod readiness;
 mod repair;
 mod restore;
 mod sealing;
+mod sharing;
 mod site;
 mod space;
 mod spreading;
