@@ -53,11 +53,18 @@ impl<T: DeserializeOwned, S: Sync> FromRequestParts<S> for Query<T> {
     type Rejection = ApiError;
 
     async fn from_request_parts(parts: &mut Parts, _: &S) -> ApiResult<Self> {
-        let pairs = parts.uri.query().unwrap_or_default().split('&');
-        let query = Vec::from_iter(pairs.filter(|pair| !OPTIONAL_EMPTY_PARAMETERS.contains(pair))).join("&");
-        let uri = format!("/?{query}").parse().map_err(ApiError::from_invalid_request)?;
-        Ok(Self(axum::extract::Query::try_from_uri(&uri).map_err(ApiError::from_invalid_request)?.0))
+        parse_query(list_query_pairs(parts)).map(Self)
     }
+}
+
+/// Lists the `name=value` pairs of the request's query, still percent-encoded.
+pub fn list_query_pairs(parts: &Parts) -> impl Iterator<Item = &str> {
+    parts.uri.query().unwrap_or_default().split('&').filter(|pair| !OPTIONAL_EMPTY_PARAMETERS.contains(pair))
+}
+
+pub fn parse_query<'a, T: DeserializeOwned>(pairs: impl IntoIterator<Item = &'a str>) -> ApiResult<T> {
+    let uri = format!("/?{}", Vec::from_iter(pairs).join("&")).parse().map_err(ApiError::from_invalid_request)?;
+    Ok(axum::extract::Query::try_from_uri(&uri).map_err(ApiError::from_invalid_request)?.0)
 }
 
 /// The device, for a handler that reads records. The response to `HEAD` has no body, so its reads do not count as seen.

@@ -4,18 +4,20 @@ use std::collections::BTreeMap;
 
 use axum::Json;
 use axum::body::Body;
-use axum::extract::State;
+use axum::extract::{FromRequestParts, State};
+use axum::http::request::Parts;
 use axum::response::IntoResponse;
 use pallas_device::{
     Aggregation, Answer, AttachmentStatus, ClientError, Consistency, Device, GroupTotals, IndexCondition, ListOptions,
-    Page, Selection, SortOrder, Source, SubscriptionStatus, WritePosition,
+    Page, Selection, Source, SubscriptionStatus, WritePosition,
 };
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
 
-use super::extract::{NoParameters, Path, Query, Reader, read_settings};
-use super::reads::{Inclusion, Limit, PageParameters};
+use super::extract::{NoParameters, Path, Query, Reader, list_query_pairs, parse_query, read_settings};
+use super::reads::{ListParameters, PageParameters};
 use super::representation::{JsonText, RecordBody, respond_with_page};
 use super::writes::WaitParameters;
 use super::{ApiError, ApiResult};
@@ -41,31 +43,36 @@ impl OperandType {
     }
 }
 
+const CONDITION_PARAMETERS: [&str; 5] = ["equal", "prefix", "min", "max", "type"];
+
 #[derive(Default, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct IndexParameters {
+#[serde(default)]
+struct ConditionParameters {
     equal: Option<String>,
     prefix: Option<String>,
     min: Option<String>,
     max: Option<String>,
     r#type: OperandType,
-    after: Option<String>,
-    limit: Limit,
-    consistency: Consistency,
-    subscription: Option<String>,
-    order: SortOrder,
-    partial: bool,
-    include: Option<Inclusion>,
+}
+
+/// The condition in a query, and its other parameters. `serde(flatten)` would accept unknown ones, and parse no numbers.
+pub struct IndexQuery<T>(IndexCondition, T);
+
+impl<T: DeserializeOwned, S: Sync> FromRequestParts<S> for IndexQuery<T> {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> ApiResult<Self> {
+        let ConditionParameters { equal, prefix, min, max, r#type } = parse_query(list_query_pairs(parts))?;
+        let operands = [equal, min, max].map(|operand| operand.map(|operand| r#type.convert_to_json(operand)));
+        let is_condition = |pair: &str| CONDITION_PARAMETERS.contains(&pair.split('=').next().unwrap_or_default());
+        let other_parameters = parse_query(list_query_pairs(parts).filter(|pair| !is_condition(pair)))?;
+        Ok(Self(create_condition(prefix, operands)?, other_parameters))
+    }
 }
 
 #[derive(Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct TotalsParameters {
-    equal: Option<String>,
-    prefix: Option<String>,
-    min: Option<String>,
-    max: Option<String>,
-    r#type: OperandType,
     group_by: Option<String>,
     /// Fields joined by commas.
     sum: Option<String>,
@@ -196,50 +203,21 @@ pub async fn list_indexes(Reader(device): Reader, Query(page): Query<PageParamet
 pub async fn query_index(
     Reader(device): Reader,
     Path(name): Path<String>,
-    Query(parameters): Query<IndexParameters>,
+    IndexQuery(condition, parameters): IndexQuery<ListParameters>,
 ) -> ApiResult {
-    let IndexParameters {
-        equal,
-        prefix,
-        min,
-        max,
-        r#type,
-        after,
-        limit,
-        consistency,
-        subscription,
-        order,
-        partial,
-        include,
-    } = parameters;
-    let operands = [equal, min, max].map(|operand| operand.map(|operand| r#type.convert_to_json(operand)));
-    let options = ListOptions {
-        after,
-        limit: limit.into(),
-        consistency,
-        subscription,
-        order,
-        allow_partial: partial,
-        include_peers: include.is_some(),
-    };
-    Ok(respond_with_page(
-        device.query_index(&name, create_condition(prefix, operands)?, options).await?,
-        RecordBody::from,
-    ))
+    Ok(respond_with_page(device.query_index(&name, condition, parameters.into()).await?, RecordBody::from))
 }
 
 pub async fn compute_totals(
     Reader(device): Reader,
     Path(name): Path<String>,
-    Query(parameters): Query<TotalsParameters>,
+    IndexQuery(condition, parameters): IndexQuery<TotalsParameters>,
 ) -> ApiResult {
-    let TotalsParameters { equal, prefix, min, max, r#type, group_by, sum, consistency, subscription } = parameters;
-    let operands = [equal, min, max].map(|operand| operand.map(|operand| r#type.convert_to_json(operand)));
+    let TotalsParameters { group_by, sum, consistency, subscription } = parameters;
     let sum_fields = Vec::from_iter(sum.iter().flat_map(|fields| fields.split(',')));
     let aggregation = Aggregation { group_by, sum_fields: sum_fields.iter().copied().map(String::from).collect() };
-    let Answer { value: groups, source, position, is_complete, .. } = device
-        .compute_totals(&name, create_condition(prefix, operands)?, aggregation, consistency, subscription)
-        .await?;
+    let Answer { value: groups, source, position, is_complete, .. } =
+        device.compute_totals(&name, condition, aggregation, consistency, subscription).await?;
     let convert_group = |GroupTotals { key, record_count, sums, non_numeric_count }| GroupBody {
         key: JsonText(key.into()),
         count: record_count,

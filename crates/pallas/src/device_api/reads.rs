@@ -31,7 +31,7 @@ pub struct GetParameters {
 /// The `include` parameter of a read.
 #[derive(Clone, Copy, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub enum Inclusion {
+enum Inclusion {
     Peers,
 }
 
@@ -53,6 +53,20 @@ pub struct ListParameters {
     order: SortOrder,
     partial: bool,
     include: Option<Inclusion>,
+}
+
+impl From<ListParameters> for ListOptions {
+    fn from(parameters: ListParameters) -> Self {
+        Self {
+            after: parameters.after,
+            limit: parameters.limit.into(),
+            consistency: parameters.consistency,
+            subscription: parameters.subscription,
+            order: parameters.order,
+            allow_partial: parameters.partial,
+            include_peers: parameters.include.is_some(),
+        }
+    }
 }
 
 #[derive(Default, Deserialize)]
@@ -99,17 +113,8 @@ pub async fn list_records(
     Path(collection): Path<String>,
     Query(parameters): Query<ListParameters>,
 ) -> ApiResult {
-    let ListParameters { prefix, after, limit, consistency, subscription, order, partial, include } = parameters;
-    let options = ListOptions {
-        after,
-        limit: limit.into(),
-        consistency,
-        subscription,
-        order,
-        allow_partial: partial,
-        include_peers: include.is_some(),
-    };
-    Ok(respond_with_page(device.list(&collection, &prefix, options).await?, RecordBody::from))
+    let prefix = parameters.prefix.clone();
+    Ok(respond_with_page(device.list(&collection, &prefix, parameters.into()).await?, RecordBody::from))
 }
 
 pub async fn list_history(
