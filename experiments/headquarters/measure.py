@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Measures the off-site copy and its follower on real processes. See docs/performance.md.
+"""Measures the off-site backup and its follower on real processes. See docs/performance.md.
 
 Usage: measure.py PALLAS first-load [--history-gb 20] [--databases sqlite postgres] [--cores 0-3 4-7]
        measure.py PALLAS fleet [--sites 40] [--writes-per-second 100] [--seconds 300]

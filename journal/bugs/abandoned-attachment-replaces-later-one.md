@@ -1,6 +1,6 @@
 # A cancelled photo replaced a later one
 
-Case `abandoned_attachment_replaces_later_one`, found by a model tester (report "Device API and bindings"). No conflict
+Case `abandoned_attachment_replaces_later_one`, found by a model tester. No conflict
 was listed.
 
 **Cause.** An upload that waited for space finished after a later, smaller one.

@@ -1,6 +1,6 @@
 # A read that the app had abandoned counted as seen
 
-Case `abandoned_read_hides_overwrite`, found by a model tester (report "Device API and bindings"). After a read timed
+Case `abandoned_read_hides_overwrite`, found by a model tester. After a read timed
 out, the app's `put` removed another device's edit as `applied`.
 
 **Cause.** The state machine stored the read mark when it computed the answer, whether or not anybody received it.

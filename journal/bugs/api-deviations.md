@@ -1,6 +1,6 @@
 # Small deviations of the HTTP API
 
-Case `api_deviations`, found by a model tester (report "Device API and bindings"). A confirmed list of a subscription
+Case `api_deviations`, found by a model tester. A confirmed list of a subscription
 was local, a non-ASCII Content-Type was dropped, and some paths ignored parameters. In
 `online_attachment_larger_than_outbox`, a fast app got 507.
 

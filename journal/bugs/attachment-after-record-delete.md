@@ -1,6 +1,6 @@
 # An attachment that was saved after its record's deletion was listed and exported
 
-Case `attachment_after_record_delete`, found by a model tester (report "Clients' requests checked against every promise").
+Case `attachment_after_record_delete`, found by a model tester.
 `erase --deleted-attachments` kept it too.
 
 **Cause.** The server hid an attachment only if the deletion was newer than its descriptor. The device hid it in either order.

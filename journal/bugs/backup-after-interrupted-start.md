@@ -1,6 +1,6 @@
 # A server that stopped during its start could not be backed up
 
-A model tester found `backup_after_interrupted_start`, in the report "Power loss and disk faults". The backup said that
+A model tester found `backup_after_interrupted_start`. The backup said that
 stripes were missing, although an export had every write.
 
 **Cause.** Each start first stores an incomplete value, and the backup looked only at the newest.

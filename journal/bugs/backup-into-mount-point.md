@@ -1,6 +1,6 @@
 # A backup went into an empty mount point
 
-A model tester found `backup_into_mount_point`, in the report "Power loss and disk faults". With its disk unmounted from a
+A model tester found `backup_into_mount_point`. With its disk unmounted from a
 tmpfs, the status showed a current backup on another disk.
 
 **Cause.** Only the file systems of `/` and of the data directory counted as the server's.

@@ -1,6 +1,6 @@
 # A backup kept an earlier state for ever
 
-A model tester found `backup_keeps_erased_state`, in the report "Backup, forced recovery, salvage and erasure". After the
+A model tester found `backup_keeps_erased_state`. After the
 site had continued from the backup of a stopped server, no erasure reached that state, and nothing warned.
 
 **Cause.** Its writes could not be counted without the key, so no later state provably had them.

@@ -1,6 +1,6 @@
 # A damaged batch replaced the intact one in a backup
 
-A model tester found `backup_of_damaged_batch_log`, in the report "Power loss and disk faults". After one flipped bit in a
+A model tester found `backup_of_damaged_batch_log`. After one flipped bit in a
 stopped server's batch log, `pallas backup --verify` exited 0, and the backup had 0 of its 1,000 records.
 
 **Cause.** Without the key, the backup took the highest row as the end of the log. Rows had no checksum.

@@ -1,6 +1,6 @@
 # A spare's backup had only its training records
 
-A model tester found `backup_of_earlier_history`, in the report "Placement over days and weeks". All commands exited 0.
+A model tester found `backup_of_earlier_history`. All commands exited 0.
 
 **Cause.** Values are ordered by epoch, and the training run had reached a higher one.
 

@@ -1,6 +1,6 @@
 # A successful backup restored another branch
 
-A model tester found `backup_prefers_other_branch`, in the report "Backup, forced recovery, salvage and erasure". After a
+A model tester found `backup_prefers_other_branch`. After a
 fork, the update, `--verify` and the export exited 0 without the newest write.
 
 **Cause.** Readers take the highest epoch, and the update compared only the genesis hash.

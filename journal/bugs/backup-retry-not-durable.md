@@ -1,6 +1,6 @@
 # A repeated backup was not durable
 
-A model tester found `backup_retry_not_durable`, in the report "Power loss and disk faults". A run was killed after a rename,
+A model tester found `backup_retry_not_durable`. A run was killed after a rename,
 the next exited 0, and a power loss took the new state.
 
 **Cause.** A file that already had the right contents was not written, and neither was its directory synced.

@@ -1,6 +1,6 @@
 # Batches after a failed fsync were not durable
 
-A model tester found `batch_log_failed_fsync`, in the report "Power loss and disk faults". After 1 s of EIO and a later power
+A model tester found `batch_log_failed_fsync`. After 1 s of EIO and a later power
 loss, the server's disk had none of 20 saved writes.
 
 **Cause.** SQLite recovered its write-ahead log from the page cache, and appended behind a frame that never reached the disk.

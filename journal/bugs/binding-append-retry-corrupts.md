@@ -1,6 +1,6 @@
 # Continuing an upload saved a corrupt attachment
 
-Case `binding_append_retry_corrupts`, found by a model tester (report "Device API and bindings"). After a failed
+Case `binding_append_retry_corrupts`, found by a model tester. After a failed
 `append_bytes`, bytes were stored twice.
 
 **Cause.** The reported offset did not count the buffer, which some failures kept.

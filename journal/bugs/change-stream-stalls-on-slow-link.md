@@ -1,6 +1,6 @@
 # The change stream never delivered on a slow link
 
-Case `change_stream_stalls_on_slow_link`, found by a model tester (report "Device API and bindings"). At 600 kbit/s, the
+Case `change_stream_stalls_on_slow_link`, found by a model tester. At 600 kbit/s, the
 device downloaded the same page of 256 large entries for ever.
 
 **Cause.** The read of a page timed out after 30 s, and its late answer was discarded.

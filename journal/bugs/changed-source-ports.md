@@ -1,6 +1,6 @@
 # Nothing was saved for up to 50 s after a router restarted
 
-Case `changed_source_ports`, found by a model tester (report "Transport and flow control"). The devices had new source
+Case `changed_source_ports`, found by a model tester. The devices had new source
 ports, and the server recalled them at the old ones.
 
 **Cause.** A voter without heartbeats sent only probes. It ignored the replies, which also reset its timer, as did the

@@ -1,6 +1,6 @@
 # `check` counted fragments that repaired stores had lost
 
-A model tester found it (report "Succession, tail and archive", case `check_after_detected_damage`). `check` exited 0
+A model tester found it (case `check_after_detected_damage`). `check` exited 0
 after five of seven stores were damaged, and the loss of the other two destroyed a record.
 
 **Cause.** A repaired store inherited all listed fragments without an audit.

@@ -1,6 +1,6 @@
 # A page of conflicts took quadratic time
 
-Case `conflict_page_blocks_lists`, found by a model tester (report "Record store, import and export"). The second read
+Case `conflict_page_blocks_lists`, found by a model tester. The second read
 of 10,000 conflicts of one record took 14 to 24 s, and two such reads blocked all lists.
 
 **Cause.** Each conflict needs the state before it. The shared cache keeps only the newest state of a record, so each

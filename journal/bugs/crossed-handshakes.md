@@ -1,6 +1,6 @@
 # A spare with two addresses stayed at 0%
 
-Case `crossed_handshakes`, found by a model tester (report "Transport and flow control"). After lost handshake packets,
+Case `crossed_handshakes`, found by a model tester. After lost handshake packets,
 the devices voted and answered heartbeats, but discarded every read of a fragment.
 
 **Cause.** Each side used the connection with its own higher id, and the two sides had numbered them in opposite orders.

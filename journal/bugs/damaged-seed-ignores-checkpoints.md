@@ -1,6 +1,6 @@
 # A flipped bit made a recovery ignore and delete intact checkpoints
 
-A model tester found `damaged_seed_ignores_checkpoints`, in the report "Backup, forced recovery, salvage and erasure". The
+A model tester found `damaged_seed_ignores_checkpoints`. The
 site served 0 of 50 records, and its next backup deleted their last copy.
 
 **Cause.** The seed's checkpoints were dropped if the newest state's files existed. The backup then counted them as

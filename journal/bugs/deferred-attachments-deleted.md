@@ -1,6 +1,6 @@
 # Phones deleted the only fragments of deferred attachments
 
-A model tester found it (report "Placement over days and weeks", case `deferred_attachments_deleted`). With
+A model tester found it (case `deferred_attachments_deleted`). With
 `--defer-attachments`, attachments were lost for good after the phones had been away for 72 h.
 
 **Cause.** Narrowing included stripes that the server had not pulled, and garbage collection deleted whatever was

@@ -1,6 +1,6 @@
 # Offline, a deleted record's attachments were served
 
-Case `deleted_record_attachments_offline`, found by a model tester (report "Device API and bindings"). Those of a
+Case `deleted_record_attachments_offline`, found by a model tester. Those of a
 recreated record were 404.
 
 **Cause.** Only the server looked at the record.

@@ -1,6 +1,6 @@
 # A dozen of 50 devices lacked the manifest
 
-A model tester found it (report "Succession, tail and archive", case `dozen_lacks_manifest`). The spare waited, because
+A model tester found it (case `dozen_lacks_manifest`). The spare waited, because
 the root had only 20 holders.
 
 **Cause.** No stripe was spread unless large ones were, and a small stripe of a small history was limited to 32

@@ -1,6 +1,6 @@
 # A server that was off at night never ran a drill
 
-A model tester found it (report "Placement over days and weeks", case `drill_timer_restarts`). No drill ran in four
+A model tester found it (case `drill_timer_restarts`). No drill ran in four
 intervals of serving. Audits and scrubs covered only a part of the site each day.
 
 **Cause.** All three timers started again with each epoch.

@@ -1,6 +1,6 @@
 # The scheduler aborted the server on a fast link
 
-Case `duration_ratio_underflow`, found by a model tester (report "Placement over days and weeks"). After about 150,000
+Case `duration_ratio_underflow`, found by a model tester. After about 150,000
 transfers on loopback, a drill aborted the server in the conversion of seconds to a duration.
 
 **Cause.** Stored fragments could only lower the ratio of measured to planned airtime. It had no floor, and the

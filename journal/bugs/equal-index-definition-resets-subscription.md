@@ -1,6 +1,6 @@
 # Declaring an equal index reset its subscriptions
 
-Case `equal_index_definition_resets_subscription`, found by a model tester (report "Device API and bindings"). Every
+Case `equal_index_definition_resets_subscription`, found by a model tester. Every
 subscriber loaded all records again, and failed offline meanwhile.
 
 **Cause.** The subscription compared the definition's version.

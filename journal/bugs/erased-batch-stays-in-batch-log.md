@@ -1,6 +1,6 @@
 # An erased value stayed in the batch log's files
 
-A model tester found `erased_batch_stays_in_batch_log`, in the report "Erasure and backups". An export returned it from a
+A model tester found `erased_batch_stays_in_batch_log`. An export returned it from a
 prefix of the write-ahead log.
 
 **Cause.** `DELETE` neither overwrites rows nor truncates that file.

@@ -1,6 +1,6 @@
 # A power loss brought erased values back into a backup
 
-A model tester found `erased_checkpoint_returns`, in the report "Power loss and disk faults". A checkpoint with an erased
+A model tester found `erased_checkpoint_returns`. A checkpoint with an erased
 record reappeared, and later updates kept it.
 
 **Cause.** The new erasure digest was durable, but the deletions before it were not.

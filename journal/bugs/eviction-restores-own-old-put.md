@@ -1,6 +1,6 @@
 # After 256 evictions, reads returned older values than were shown
 
-Case `eviction_restores_own_old_put`, found by a model tester (report "Device API and bindings"). Offline, the device's
+Case `eviction_restores_own_old_put`, found by a model tester. Offline, the device's
 own unsealed puts replaced newer states that it had evicted.
 
 **Cause.** Evictions beyond the 256 stored ones were forgotten.

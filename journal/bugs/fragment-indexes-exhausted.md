@@ -1,6 +1,6 @@
 # A stripe ran out of fragment indexes
 
-A model tester found it (report "Succession, tail and archive", case `fragment_indexes_exhausted`). On a site of 240
+A model tester found it (case `fragment_indexes_exhausted`). On a site of 240
 devices, the third set of stable devices could not rebuild it.
 
 **Cause.** Repair silently omitted the holders for which none of the 256 indexes was free.

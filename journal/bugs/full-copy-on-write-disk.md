@@ -1,6 +1,6 @@
 # On a full copy-on-write disk, a device neither voted nor read
 
-Case `full_copy_on_write_disk`, found by a model tester (report "Power loss and disk faults"). With three of seven such
+Case `full_copy_on_write_disk`, found by a model tester. With three of seven such
 disks, the spare stayed in its election, and cached reads failed with 507.
 
 **Cause.** The store reserved space only as segments that it overwrites, but on btrfs or APFS an overwrite needs a free

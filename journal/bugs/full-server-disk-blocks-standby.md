@@ -1,6 +1,6 @@
 # A server whose disk was full kept its epoch
 
-Case `full_server_disk_blocks_standby`, found by a model tester (report "Succession, tail and archive"). Every seal
+Case `full_server_disk_blocks_standby`, found by a model tester. Every seal
 failed until the tail had filled the devices. The standby did not take over, and the page blamed the devices.
 
 **Cause.** The batch log reused its free pages, and a failed seal was repeated without a limit.

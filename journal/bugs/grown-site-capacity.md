@@ -1,6 +1,6 @@
 # A grown site stored half of what a new one does
 
-Case `grown_site_capacity`, found by a model tester (report "Placement").
+Case `grown_site_capacity`, found by a model tester.
 
 - **Symptom.** A site that grew from 7 to 30 devices took about 150 attachments, and a new one of the same devices 310.
 - **Cause.** Merges reuse the stripes of attachments, so those kept k = 1. A low k gets extra fragments, which made 19 full copies.

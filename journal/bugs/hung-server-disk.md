@@ -1,6 +1,6 @@
 # A server whose disk hung kept its epoch
 
-Case `hung_server_disk`, found by a model tester (report "Succession, tail and archive"). While an fsync blocked on a
+Case `hung_server_disk`, found by a model tester. While an fsync blocked on a
 serving or restoring server, a healthy one stayed a standby and no write was saved.
 
 **Cause.** Only an error counted as a disk failure, and heartbeats need no disk.

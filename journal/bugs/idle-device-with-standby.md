@@ -1,6 +1,6 @@
 # Idle devices needed 55 s to find a spare
 
-Case `idle_device_with_standby`, found by a model tester (report "Transport and flow control"). With a standby that
+Case `idle_device_with_standby`, found by a model tester. With a standby that
 failed together with the server, idle devices noticed the loss after 55 s instead of 30 s.
 
 **Cause.** A device multiplied every keep-alive interval by its connection count.

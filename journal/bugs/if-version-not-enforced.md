@@ -1,6 +1,6 @@
 # `if_version` was not enforced in three cases
 
-Case `if_version_not_enforced`, found by a model tester (report "Device API and bindings"). A repeated creation, an old
+Case `if_version_not_enforced`, found by a model tester. A repeated creation, an old
 version after a newer overlaid read, and a version behind 17 own puts each replaced a saved record.
 
 **Cause.** Three approximations: any pending write waived version 0, the device compared the overlaid version with `>=`,

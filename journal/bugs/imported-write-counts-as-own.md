@@ -1,6 +1,6 @@
 # An imported write counted as that of a local device
 
-Case `imported_write_counts_as_own`, found by a model tester (report "Record store, import and export"). A `put` over an
+Case `imported_write_counts_as_own`, found by a model tester. A `put` over an
 imported record was `applied` if the other site's device had the same name.
 
 **Cause.** As in [same_name_hides_conflict](same-name-hides-conflict.md).

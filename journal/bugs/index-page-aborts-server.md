@@ -1,6 +1,6 @@
 # A legal index aborted every server
 
-Case `index_page_aborts_server`, found by a model tester (report "Imports, uploads and second disasters"). Fourteen
+Case `index_page_aborts_server`, found by a model tester. Fourteen
 texts of 15 MB that grow elevenfold when folded aborted the server, each restart and each spare. `index_cursor_too_long`
 has the same cause: a page that ended at a text of 35 kB had a cursor too long for a URL.
 

@@ -1,6 +1,6 @@
 # A device that was upgraded before its server kept a wrong index subscription
 
-Case `index_subscription_device_upgraded_first`, found by a model tester (report "Upgrades, enrolment and fleet status").
+Case `index_subscription_device_upgraded_first`, found by a model tester.
 Offline, the device returned a deleted record and an old value, and omitted a match, as `complete`.
 
 **Cause.** The subscription was loaded again only at the device's own upgrade. It held records by the device's text matching,

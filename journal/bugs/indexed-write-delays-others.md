@@ -1,6 +1,6 @@
 # A large indexed write delayed all devices
 
-Case `indexed_write_delays_others`, found by a model tester (report "Record store, import and export"). A text of 14 MB
+Case `indexed_write_delays_others`, found by a model tester. A text of 14 MB
 under a `words` index held the writes of other devices for over 3 s.
 
 **Cause.** The thread that applies writes inserted two million terms into the index of the tail.

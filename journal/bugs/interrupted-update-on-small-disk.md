@@ -1,6 +1,6 @@
 # An interrupted update on a small disk left no backup
 
-A model tester found `interrupted_update_on_small_disk`, in the report "Erasure and backups". The export failed, and no page
+A model tester found `interrupted_update_on_small_disk`. The export failed, and no page
 warned.
 
 **Cause.** If the new state fitted only in place of the previous one, the update deleted that first.

@@ -1,6 +1,6 @@
 # The large writes of one device held those of another
 
-Case `large_writes_block_other_devices`, found by a model tester (report "Transport and flow control"). Beside an upload
+Case `large_writes_block_other_devices`, found by a model tester. Beside an upload
 of 80 MB, a write of 70 kB from another device waited for 40 s.
 
 **Cause.** At 32 MiB of unsealed batches, the bulk writes of all devices waited for a seal.

@@ -1,6 +1,6 @@
 # A longer round trip stopped all dial grants
 
-Case `latency_increase_blocks_dials`, found by a model tester (report "Transport and flow control"). After the round
+Case `latency_increase_blocks_dials`, found by a model tester. After the round
 trip rose from 4 to 80 ms, each connection took 16 s.
 
 **Cause.** Admission waited without a timeout until the queue estimate of `latency_increase_stops_turns` fell below 15

@@ -1,6 +1,6 @@
 # A longer round trip stopped every turn
 
-Case `latency_increase_stops_turns`, found by a model tester (report "Transport and flow control"). After the round trip
+Case `latency_increase_stops_turns`, found by a model tester. After the round trip
 rose from 4 to 200 ms under light load, nothing was sealed, and backlogs and large writes stayed pending.
 
 **Cause.** The queue estimate subtracted the shortest round trip of a connection's whole life, and the scheduler paused

@@ -1,6 +1,6 @@
 # A list plus the later changes counted an own increment twice
 
-Case `list_plus_changes_counts_twice`, found by a model tester (report "Device API and bindings").
+Case `list_plus_changes_counts_twice`, found by a model tester.
 
 **Cause.** A saved own edit is applied to the cached copy, whose version stays, because another device may have written in between.
 Nothing in the answer named that edit.

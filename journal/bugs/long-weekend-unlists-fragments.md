@@ -1,6 +1,6 @@
 # A long weekend unlisted the fragments of all phones
 
-A model tester found it (report "Succession, tail and archive", case `long_weekend_unlists_fragments`). After an absence
+A model tester found it (case `long_weekend_unlists_fragments`). After an absence
 of 72 h on a site of over 208 devices, no rebuild finished, although every device was intact and connected.
 
 **Cause.** A stripe with over 208 locations dropped all those of lost holders, whatever remained.

@@ -1,6 +1,6 @@
 # A lowered cap blocked every write
 
-Case `lowered_cap_blocks_writes`, found by a model tester (report "Device API and bindings"). So did 8 MiB of free disk,
+Case `lowered_cap_blocks_writes`, found by a model tester. So did 8 MiB of free disk,
 in `full_disk_marks_and_reserves`.
 
 **Cause.** The outbox got only what fragments and other reserves left.

@@ -1,6 +1,6 @@
 # A merge left the history on the tablets alone
 
-A model tester found it (report "Placement over days and weeks", case `merge_leaves_history_on_tablets`). A flood 40 s
+A model tester found it (case `merge_leaves_history_on_tablets`). A flood 40 s
 after a long weekend destroyed more than half of the sealed records.
 
 **Cause.** Lost phones no longer counted for what the inputs of a merge survived. Returning phones deleted their

@@ -1,6 +1,6 @@
 # Paging an index of a 0.2.0 server dropped records
 
-Case `mixed_release_index_pages`, found by a model tester (report "Upgrades, enrolment and fleet status"). `prefix=mu` omitted
+Case `mixed_release_index_pages`, found by a model tester. `prefix=mu` omitted
 Müller, and each page was `complete`.
 
 **Cause.** The server cut the pages by its terms, and the device selected their records by its own.

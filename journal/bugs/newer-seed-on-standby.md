@@ -1,6 +1,6 @@
 # A standby ignored its newer seed
 
-A model tester found `newer_seed_on_standby`, in the report "Backup, forced recovery, salvage and erasure". The documented
+A model tester found `newer_seed_on_standby`. The documented
 restart let the standby take over, and nothing was salvaged or reported.
 
 **Cause.** Only the holder of an epoch salvages.

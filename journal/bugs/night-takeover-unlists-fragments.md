@@ -1,6 +1,6 @@
 # A takeover at night unlisted the absent phones
 
-A model tester found it (report "Placement over days and weeks", case `night_takeover_unlists_fragments`). 30 s after
+A model tester found it (case `night_takeover_unlists_fragments`). 30 s after
 the takeover the manifest lacked the phones, and the next spare waited for ever.
 
 **Cause.** The server had [lost the statistics](standby-loses-presence-statistics.md), and took unknown holders for

@@ -1,6 +1,6 @@
 # Offline 404 for a record that an own saved patch had changed
 
-Case `not_found_after_own_saved_patch`, found by a model tester (report "Device API and bindings"). The device had read
+Case `not_found_after_own_saved_patch`, found by a model tester. The device had read
 the record as missing before another device created it.
 
 **Cause.** The overlay skipped an edit of a missing record even if its receipt said that it took effect.

@@ -1,6 +1,6 @@
 # One offline read on a full device deleted its offline copy
 
-Case `offline_read_wipes_subscription`, found by a model tester (report "Device API and bindings"). With 3 MiB free,
+Case `offline_read_wipes_subscription`, found by a model tester. With 3 MiB free,
 every read after the first failed. `offline_read_with_full_outbox_wipes_subscription` shows the same with a full outbox.
 
 **Cause.** The row with the new read mark did not fit, so the cache was evicted and the subscription abandoned.

@@ -1,6 +1,6 @@
 # Overlapping subscriptions put a full device into a crash loop
 
-Case `overlapping_subscriptions_crash`, found by a model tester (report "Device API and bindings"). The storage thread
+Case `overlapping_subscriptions_crash`, found by a model tester. The storage thread
 overflowed its stack, also after each restart.
 
 **Cause.** Abandoning one subscription rewrote each shared row. That failed too and abandoned the other, one level of

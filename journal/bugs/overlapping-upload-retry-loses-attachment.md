@@ -1,6 +1,6 @@
 # A retry beside an abandoned request lost the attachment
 
-Case `overlapping_upload_retry_loses_attachment`, found by a model tester (report "Device API and bindings"). Its
+Case `overlapping_upload_retry_loses_attachment`, found by a model tester. Its
 descriptor was a conflict.
 
 **Cause.** The slower request set the progress back.

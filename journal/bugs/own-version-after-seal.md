@@ -1,6 +1,6 @@
 # An offline edit conflicted with the device's own sealed patch
 
-Case `own_version_after_seal`, found by a model tester (report "Device API and bindings"). A patch with the version of
+Case `own_version_after_seal`, found by a model tester. A patch with the version of
 the preceding read had no effect.
 
 **Cause.** The release of an edit changed the cached value and kept its version, but the row did not record that.

@@ -1,6 +1,6 @@
 # A patch of a deleted record was applied to its successor unreported
 
-Case `patch_after_recreation`, found by a model tester (report "Clients' requests checked against every promise"). One
+Case `patch_after_recreation`, found by a model tester. One
 patient's dose landed on the next patient's record, with no conflict.
 
 **Cause.** The search behind unseen puts stopped at a deleted state.

@@ -1,6 +1,6 @@
 # A patch of the device's own increment was `overwrote`
 
-Case `patch_of_own_increment`, found by a model tester (report "Clients' requests checked against every promise"). The
+Case `patch_of_own_increment`, found by a model tester. The
 list of conflicts had a false entry.
 
 **Cause.** The check compared the incremented value, rather than the one that the unseen `put` wrote, with the value

@@ -1,6 +1,6 @@
 # Pending writes of 0.1.0 replaced unseen changes without a conflict
 
-Case `pending_edits_of_0_1_0_hide_conflicts`, found by a model tester (report "Upgrades, enrolment and fleet status"). A late
+Case `pending_edits_of_0_1_0_hide_conflicts`, found by a model tester. A late
 phone's `patch`, `delete` and unread `put` were `applied` over other devices' changes.
 
 **Cause.** Release 0.1.0 stored a read version only for a `put` after a read, and the server skips the check without one.

@@ -1,6 +1,6 @@
 # A `put` with `if_version=0` conflicted with the device's own creation
 
-Case `put_with_null_version`, found by a model tester (report "Device API and bindings"). The creation was saved while a
+Case `put_with_null_version`, found by a model tester. The creation was saved while a
 form that showed `version: null` was open.
 
 **Cause.** The device took every `put` with version 0 for a new creation.

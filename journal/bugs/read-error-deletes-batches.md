@@ -1,6 +1,6 @@
 # A read error during a seal deleted unsealed batches
 
-A model tester found `read_error_deletes_batches`, in the report "Power loss and disk faults". An offline export lacked 190
+A model tester found `read_error_deletes_batches`. An offline export lacked 190
 batches although no byte was damaged.
 
 **Cause.** The unreadable log was moved aside, and the same seal then deleted every replaced log.

@@ -1,6 +1,6 @@
 # A read showed an own value under another device's version
 
-Case `read_pairs_own_value_with_foreign_version`, found by a model tester (report "Device API and bindings"). An app
+Case `read_pairs_own_value_with_foreign_version`, found by a model tester. An app
 that always wrote with the `if_version` of its last read removed another device's saved edit.
 
 **Cause.** The overlay predicted success for every conditional write that followed a pending one, and kept the version

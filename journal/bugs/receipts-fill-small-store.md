@@ -1,6 +1,6 @@
 # Receipts filled a small store
 
-Case `receipts_fill_small_store`, found by a model tester (report "Device API and bindings"). It then refused every
+Case `receipts_fill_small_store`, found by a model tester. It then refused every
 write.
 
 **Cause.** Receipts and idempotency keys expired only by count.

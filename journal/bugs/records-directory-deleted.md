@@ -1,6 +1,6 @@
 # Deleting `records/` under a running server stopped the site
 
-Case `records_directory_deleted`, found by a model tester (report "Record store, import and export"). The server gave up
+Case `records_directory_deleted`, found by a model tester. The server gave up
 its epoch, and each restore failed with ENOENT.
 
 **Cause.** The directories were created only at the start of the process. `stripes/` had the same defect.

@@ -1,6 +1,6 @@
 # A refused attachment filled the outbox
 
-Case `refused_attachment_fills_outbox`, found by a model tester (report "Device API and bindings"). Later writes got
+Case `refused_attachment_fills_outbox`, found by a model tester. Later writes got
 507.
 
 **Cause.** An abort only appended a deletion.

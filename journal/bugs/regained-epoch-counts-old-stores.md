@@ -1,6 +1,6 @@
 # A server that regained the epoch counted wiped stores
 
-A model tester found it (report "Placement over days and weeks", case `regained_epoch_counts_old_stores`). Reinstalled
+A model tester found it (case `regained_epoch_counts_old_stores`). Reinstalled
 phones were listed twice, and neither row was lost.
 
 **Cause.** Restored statistics did not update the records that the process already had.

@@ -1,6 +1,6 @@
 # Returning phones overwrote their only usable register value
 
-A model tester found it (report "Imports, uploads and second disasters", case `returning_phones_lose_their_manifest`). A
+A model tester found it (case `returning_phones_lose_their_manifest`). A
 flood within 30 s of a restart lost the whole history, although the phones held it.
 
 **Cause.** They became witnesses of a value whose manifest only the tablets held, and repair waited for the outboxes to

@@ -1,6 +1,6 @@
 # A revoked device that stayed away counted as redundancy
 
-A model tester found it (report "Upgrades, enrolment and fleet status", case `revoked_absent_device_not_lost`). It was
+A model tester found it (case `revoked_absent_device_not_lost`). It was
 stable and not lost for 72 h, and its storage counted.
 
 **Cause.** The mark was set only on a connection, and each epoch cleared it.

@@ -1,6 +1,6 @@
 # A revoked device of 0.1.0 served its cache after an offline upgrade
 
-Case `revoked_device_of_0_1_0_serves_cache`, found by a model tester (report "Upgrades, enrolment and fleet status").
+Case `revoked_device_of_0_1_0_serves_cache`, found by a model tester.
 
 **Cause.** Release 0.1.0 kept the revocation only in the register, which was consulted only after an input from the network.
 

@@ -1,6 +1,6 @@
 # Stolen tablets became voters again
 
-A model tester found it (report "Succession, tail and archive", case `revoked_tablets_vote_again`). At night the voter
+A model tester found it (case `revoked_tablets_vote_again`). At night the voter
 set was filled up with two revoked tablets, and one more loss blocked the rebuild.
 
 **Cause.** Padding preferred the highest weekly availability, and only connected devices were marked as revoked.

@@ -1,6 +1,6 @@
 # A suspended device never saved a large write
 
-Case `round_ends_during_large_write`, found by a model tester (report "Device API and bindings"). Each round of
+Case `round_ends_during_large_write`, found by a model tester. Each round of
 scheduled work ended after 10 s, while a write of 6 MB was still in transit at 2 Mbit/s.
 
 **Cause.** Only received messages counted as activity, and the server says nothing until the whole write has arrived.

@@ -1,6 +1,6 @@
 # The documented transfer destroyed headquarters' copy
 
-A model tester found `rsync_of_standby_backup`, in the report "Backup, forced recovery, salvage and erasure". Two slow
+A model tester found `rsync_of_standby_backup`. Two slow
 `rsync` commands on a standby's backup left a copy with no value file.
 
 **Cause.** A standby could not read its erasures, so it kept no checkpoints. The second command deleted whatever the first

@@ -1,6 +1,6 @@
 # Two devices with one name overwrote each other silently
 
-Case `same_name_hides_conflict`, found by a model tester (report "Upgrades, enrolment and fleet status"). A replacement
+Case `same_name_hides_conflict`, found by a model tester. A replacement
 phone's writes over those of its namesake were `applied`, also under an outdated `if_version`.
 
 **Cause.** Provenance identified an author by the name in its credential.

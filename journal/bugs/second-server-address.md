@@ -1,6 +1,6 @@
 # Devices stayed offline after a server lost one of two addresses
 
-Case `second_server_address`, found by a model tester (report "Transport and flow control"). All devices were offline
+Case `second_server_address`, found by a model tester. All devices were offline
 and saved nothing, while the server answered heartbeats on the surviving connections and showed a green page.
 
 **Cause.** The server fell back to the older connection and the device did not. A server certifies each connection once,

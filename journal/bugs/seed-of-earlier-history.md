@@ -1,6 +1,6 @@
 # A seed of another history replaced saved writes
 
-A model tester found `seed_of_earlier_history`, in the report "Succession, tail and archive". A spare served the training
+A model tester found `seed_of_earlier_history`. A spare served the training
 records, or stayed in `restoring`.
 
 **Cause.** A batch names no genesis hash, and the spare trusted any local batch with the open extent's epoch.

@@ -1,6 +1,6 @@
 # A rehearsal's backup blocked an ordinary rebuild
 
-A model tester found `seed_of_other_branch_blocks_rebuild`, in the report "Backup, forced recovery, salvage and erasure".
+A model tester found `seed_of_other_branch_blocks_rebuild`.
 With every device present, the spare waited for the rehearsal's devices.
 
 **Cause.** A seed's value selected the branch, and devices do not send a membership that is older than the spare's.

@@ -1,6 +1,6 @@
 # Many large reads closed the connection
 
-Case `send_queue_closes_connection`, found by a model tester (report "Transport and flow control"). Eighty concurrent
+Case `send_queue_closes_connection`, found by a model tester. Eighty concurrent
 reads of 4 MB from one device all failed with `offline`.
 
 **Cause.** The test for a saturated link counts at most 320 KiB for each connection, so one device could fill its send

@@ -1,6 +1,6 @@
 # Headquarters signed for a smaller loss than the real one
 
-A model tester found `sign_understates_rollback`, in the report "Erasure and backups". `restore sign` named position 140, and
+A model tester found `sign_understates_rollback`. `restore sign` named position 140, and
 the site returned to 20.
 
 **Cause.** The request had the sealed position of the value that it gave up.

@@ -1,7 +1,6 @@
 # Devices with slow disks saved writes, but no seal succeeded
 
-Case `slow_device_disks_block_seals`, found by a model tester (report "Devices with slow disks save writes, but no seal
-succeeds"). With fsyncs of 2 s on three of seven devices, every seal failed for an apparent lack of devices.
+Case `slow_device_disks_block_seals`, found by a model tester. With fsyncs of 2 s on three of seven devices, every seal failed for an apparent lack of devices.
 
 **Cause.** A holder had a fixed 3 s to store a fragment, and a late acknowledgement did not count.
 

@@ -1,6 +1,6 @@
 # One legal batch blocked every seal
 
-Case `snapshot_blocks_every_seal`, found by a model tester (report "Record store, import and export"). After a batch
+Case `snapshot_blocks_every_seal`, found by a model tester. After a batch
 that put and then removed 970,000 nested members, every seal failed, also on a spare. An import then waited for that
 seal and held all writes.
 

@@ -1,6 +1,6 @@
 # A spare backed up to its own disk
 
-A model tester found `spare_backs_up_to_own_disk`, in the report "Erasure and backups". With the backup's disk absent, it
+A model tester found `spare_backs_up_to_own_disk`. With the backup's disk absent, it
 wrote into the mount point, and every finding was ok.
 
 **Cause.** Only the dead server's data directory knew that the path belongs on a separate disk.

@@ -1,6 +1,6 @@
 # Devices saved nothing for 75 s after a restoring spare restarted
 
-Case `spare_restart_during_restore`, found by a model tester (report "Erasure and backups"). Without broadcast, devices
+Case `spare_restart_during_restore`, found by a model tester. Without broadcast, devices
 other than voters stayed in `restoring` although the spare served again after 4 s.
 
 **Cause.** A device tripled its keep-alive interval while the site was restoring.

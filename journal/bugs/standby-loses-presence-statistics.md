@@ -1,6 +1,6 @@
 # A standby served without the presence statistics
 
-A model tester found it (report "Placement over days and weeks", case `standby_loses_presence_statistics`). After a
+A model tester found it (case `standby_loses_presence_statistics`). After a
 takeover at night, the server knew only the connected tablets.
 
 **Cause.** No restore or prefetch waited for the presence page, its puller was dropped, and the new server stored its

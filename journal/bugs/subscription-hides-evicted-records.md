@@ -1,6 +1,6 @@
 # A device answered 404 for records that it had just shown
 
-Case `subscription_hides_evicted_records`, found by a model tester (report "The simulator's failing seeds"). A
+Case `subscription_hides_evicted_records`, found by a model tester. A
 subscription's delayed first page omitted records that newer answers had shown and the cache had evicted.
 
 **Cause.** The check for such records ran before steps that evict, and knew only the last 256 evictions.

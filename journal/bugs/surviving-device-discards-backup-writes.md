@@ -1,6 +1,6 @@
 # One surviving device made a recovery ignore the backup
 
-A model tester found `surviving_device_discards_backup_writes`, in the report "Backup, forced recovery, salvage and erasure".
+A model tester found `surviving_device_discards_backup_writes`.
 A verified backup gave 60 records alone, and 0 beside one surviving device.
 
 **Cause.** The spare adopted the survivor's newer value, and gave up the stripe that sealed the backup's batches. A state

@@ -1,6 +1,6 @@
 # Removing one subscription destroyed another
 
-Case `unsubscribe_breaks_other_subscription`, found by a model tester (report "Device API and bindings"). The other lost
+Case `unsubscribe_breaks_other_subscription`, found by a model tester. The other lost
 its records, and reported `storage_full` for ever.
 
 **Cause.** All shared rows were rewritten in one transaction, which needs twice their space. The retry waited for free

@@ -1,6 +1,6 @@
 # Repeating an upload's last request undid a later deletion
 
-Case `upload_retry_republishes`, found by a model tester (report "Imports, uploads and second disasters"). In
+Case `upload_retry_republishes`, found by a model tester. In
 `finished_upload_grows`, a finished upload also took more bytes.
 
 **Cause.** The progress record did not say that the upload was finished.

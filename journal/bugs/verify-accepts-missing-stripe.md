@@ -1,6 +1,6 @@
 # A copy without a stripe verified
 
-A model tester found `verify_accepts_missing_stripe`, in the report "Erasure and backups". `--verify` and an export exited 0
+A model tester found `verify_accepts_missing_stripe`. `--verify` and an export exited 0
 with 20 of 40 records.
 
 **Cause.** A file copy's mark was ignored, because a slow transfer may copy it long after it has listed the values.

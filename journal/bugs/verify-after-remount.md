@@ -1,6 +1,6 @@
 # A remounted backup without stripes verified
 
-A model tester found `verify_after_remount`, in the report "Power loss and disk faults". On exFAT, `--verify` and an export
+A model tester found `verify_after_remount`. On exFAT, `--verify` and an export
 used an older state and exited 0.
 
 **Cause.** New inode numbers made the backup count as a file copy, whose missing files were excused.

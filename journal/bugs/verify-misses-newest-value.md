@@ -1,6 +1,6 @@
 # A backup without its newest value verified
 
-A model tester found `verify_misses_newest_value`, in the report "Power loss and disk faults". `--verify` exited 0 where the
+A model tester found `verify_misses_newest_value`. `--verify` exited 0 where the
 export refused.
 
 **Cause.** Three places decided whether a copy has every write, and the verification ignored the mark's last batch.

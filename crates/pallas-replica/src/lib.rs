@@ -1,4 +1,4 @@
-//! Keeps a SQL database current with the off-site copies of any number of sites. docs/headquarters.md has the tables.
+//! Keeps a SQL database current with the off-site backups of any number of sites. docs/headquarters.md has the tables.
 //!
 //! Each site has a thread, which restores its bucket into a record store and copies that store's changes into SQL.
 

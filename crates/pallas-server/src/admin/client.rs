@@ -113,7 +113,7 @@ impl AdminClient {
         self.send_request(&AdminRequest::TakeCopySnapshot { damaged_stripes })
     }
 
-    /// As [`Self::take_copy_snapshot`], as the signed objects of an off-site copy.
+    /// As [`Self::take_copy_snapshot`], as the signed objects of an off-site backup.
     pub fn create_offsite_update(&mut self, damaged_stripes: BTreeSet<Hash>) -> Result<OffsiteUpdate> {
         self.send_request(&AdminRequest::CreateOffsiteUpdate { damaged_stripes })
     }

@@ -68,7 +68,7 @@ pub enum CopyError {
     OutputIsDataDirectory(PathBuf),
     #[error("{} holds a backup of another site or history; choose another directory", .0.display())]
     OtherHistory(PathBuf),
-    #[error("{} holds an off-site copy; name it in `backup_url`, or choose another directory", .0.display())]
+    #[error("{} holds an off-site backup; name it in `backup_url`, or choose another directory", .0.display())]
     OutputIsBucket(PathBuf),
     #[error("stripe {hash} in {} is missing or damaged", directory.display())]
     DamagedStripe { directory: PathBuf, hash: Hash },

@@ -66,7 +66,7 @@ pub enum Command {
     /// Create a fleet, and see the state of its sites
     #[command(subcommand)]
     Fleet(fleet::FleetCommand),
-    /// Keep a SQL database at headquarters current with the sites' off-site copies
+    /// Keep a SQL database at headquarters current with the sites' off-site backups
     #[command(subcommand)]
     Replica(replica::ReplicaCommand),
     /// Create a site, and start its history

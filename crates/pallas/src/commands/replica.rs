@@ -1,4 +1,4 @@
-//! `pallas replica`: keeping a SQL database current with the off-site copies of sites.
+//! `pallas replica`: keeping a SQL database current with the off-site backups of sites.
 
 use std::path::PathBuf;
 
@@ -62,7 +62,7 @@ impl FollowArguments {
             match BackupLocation::try_from(PathBuf::from(text)) {
                 Ok(BackupLocation::Bucket(url)) => Ok(SiteSource { url, credential }),
                 Ok(BackupLocation::Directory(path)) => {
-                    bail!("{} is no off-site copy; --from takes the URL that `backup_url` names", path.display())
+                    bail!("{} is no off-site backup; --from takes the URL that `backup_url` names", path.display())
                 }
                 Err(message) => bail!("--from is invalid: {message}"),
             }

@@ -34,7 +34,7 @@ pub struct ServeCommand {
     /// Keep a current backup in this directory, such as one on a USB disk. Its parent must exist
     #[arg(long, value_name = "DIR", value_parser = create_directory_parser())]
     backup_dir: Option<PathBuf>,
-    /// Keep a current off-site copy at s3://BUCKET/PREFIX or file:///PATH. The AWS_* variables give the endpoint and keys
+    /// Keep a current off-site backup at s3://BUCKET/PREFIX or file:///PATH. The AWS_* variables give the endpoint and keys
     #[arg(long, value_name = "URL")]
     backup_url: Option<BucketUrl>,
     /// Largest volume that --backup-url may transfer in one day of UTC [default: no limit]
@@ -126,6 +126,8 @@ impl ServeCommand {
 fn create_directory_parser() -> impl TypedValueParser<Value = PathBuf> {
     super::backup::create_location_parser().try_map(|location| match location {
         BackupLocation::Directory(path) => Ok(path),
-        BackupLocation::Bucket(_) => Err("expected the path of a directory; an off-site copy belongs in --backup-url"),
+        BackupLocation::Bucket(_) => {
+            Err("expected the path of a directory; an off-site backup belongs in --backup-url")
+        }
     })
 }

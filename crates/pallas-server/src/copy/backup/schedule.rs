@@ -83,7 +83,7 @@ impl BackupSchedule {
     /// Returns this server's record, and the site's, which may be that of an earlier server.
     async fn update_site_notes(&self) -> Result<(BackupRecord, BackupRecord), ServerStopped> {
         let has_directory = self.status.lock().is_scheduled;
-        // The off-site copy counts as the site's backup, but must not hide an outdated `backup_dir`.
+        // The off-site backup counts as the site's backup, but must not hide an outdated `backup_dir`.
         let offsite_time = self.offsite.as_ref().and_then(OffsiteSchedule::get_current_time).filter(|_| !has_directory);
         let unix_time = read_backup_time(&self.copy.data_directory).max(offsite_time).map(convert_to_unix_time);
         let own = BackupRecord { is_scheduled: has_directory || self.offsite.is_some(), unix_time };

@@ -56,7 +56,7 @@ impl BackupSource {
         Ok(CopySnapshot { erasure_digest, lacks_site_destinations, ..snapshot })
     }
 
-    /// As [`Self::take_snapshot`], for an off-site copy.
+    /// As [`Self::take_snapshot`], for an off-site backup.
     pub fn create_offsite_update(&self, damaged_stripes: BTreeSet<Hash>) -> Result<OffsiteUpdate, CopyError> {
         let saved = self.call_server(|server| server.get_saved_point()).flatten();
         let keys = (&*self.credential, &self.copy.keyring);

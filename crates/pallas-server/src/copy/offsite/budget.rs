@@ -1,4 +1,4 @@
-//! Counts the bytes that the off-site copy puts on the uplink in each day of UTC.
+//! Counts the bytes that the off-site backup puts on the uplink in each day of UTC.
 
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;

@@ -52,7 +52,7 @@ impl HttpConnector for Connector {
 #[async_trait::async_trait]
 impl HttpService for Connector {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        // Every request of an off-site copy is idempotent, so the kind is one that is always retried.
+        // Every request of an off-site backup is idempotent, so the kind is one that is always retried.
         let wrap_error = |error| HttpError::new(HttpErrorKind::Request, std::io::Error::other(format!("{error:#}")));
         self.send_request(request).await.map_err(wrap_error)
     }

@@ -94,7 +94,7 @@ impl fmt::Display for BackupLocation {
     }
 }
 
-/// Returns whether `directory` holds the objects of an off-site copy.
+/// Returns whether `directory` holds the objects of an off-site backup.
 pub(in crate::copy) fn has_signed_values(directory: &Path) -> bool {
     let has_object = |prefix, is_object: fn(&str) -> bool| {
         let mut entries = directory.join(prefix).read_dir().into_iter().flatten().flatten();

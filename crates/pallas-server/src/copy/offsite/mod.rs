@@ -1,4 +1,4 @@
-//! The off-site copy: a site's saved writes as immutable objects in a bucket.
+//! The off-site backup: a site's saved writes as immutable objects in a bucket.
 //!
 //! docs/formats/copy.md has the objects and rules O1 to O4. Readers turn them into a backup directory, or follow them.
 

@@ -28,7 +28,7 @@ pub(super) const VALUE_PREFIX: &str = "values";
 pub(super) const LOG_PREFIX: &str = "log";
 
 const ENVELOPE_FORMAT: Format = Format::new("a signed object", 1);
-const STATE_FORMAT: Format = Format::new("a state of an off-site copy", 1);
+const STATE_FORMAT: Format = Format::new("a state of an off-site backup", 1);
 const PACK_FORMAT: Format = Format::new("a pack of batches", 1);
 const SIGNATURE_DOMAIN: &str = "pallas off-site object";
 

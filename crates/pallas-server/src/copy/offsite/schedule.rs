@@ -132,7 +132,7 @@ impl OffsiteSchedule {
         let bucket = match Bucket::open_with(&url, Some(budget.clone()), |name| std::env::var(name).ok()) {
             Ok(bucket) => bucket,
             Err(error) => {
-                tracing::error!(%error, "this server keeps no off-site copy");
+                tracing::error!(%error, "this server keeps no off-site backup");
                 return Ok(Some(Self(Err(error.to_string()))));
             }
         };
@@ -207,7 +207,7 @@ fn spawn_uploader(
             let message = result.as_ref().err().map(ToString::to_string);
             let previous_error = std::mem::replace(&mut uplink.progress.lock().errors[index], result.err());
             if let (Some(error), None) = (message, previous_error) {
-                tracing::warn!(%error, "the upload of the off-site copy failed; it is repeated");
+                tracing::warn!(%error, "the upload of the off-site backup failed; it is repeated");
             }
             std::thread::sleep(delay);
         }

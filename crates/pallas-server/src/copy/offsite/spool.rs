@@ -52,7 +52,7 @@ impl Spool {
             (append_checksum(FORMAT.encode(&(&pack.ciphertexts, &pack.content))), get_prefix(erasure_digest.0));
         let path = self.directory.join(format!("{}.{erasure_prefix}", pack.name));
         if let Err(error) = std::fs::create_dir_all(&self.directory).and_then(|()| std::fs::write(&path, &contents)) {
-            tracing::warn!(%error, "cannot spool saved writes; the off-site copy gets them with their seal");
+            tracing::warn!(%error, "cannot spool saved writes; the off-site backup gets them with their seal");
         }
         self.files.insert(pack.name, SpooledFile { path, size_bytes: contents.len() as u64, erasure_prefix });
         let max_bytes = read_free_bytes(&self.directory).unwrap_or_default().min(MAX_BYTES);

@@ -1,4 +1,4 @@
-//! The off-site copy in a `file://` bucket, and its follower.
+//! The off-site backup in a `file://` bucket, and its follower.
 
 mod database;
 mod replica;
