@@ -53,7 +53,7 @@ impl<T: DeserializeOwned, S: Sync> FromRequestParts<S> for Query<T> {
     type Rejection = ApiError;
 
     async fn from_request_parts(parts: &mut Parts, _: &S) -> ApiResult<Self> {
-        parse_query(list_query_pairs(parts)).map(Self)
+        parse_query(list_query_pairs(parts)).map(Self).map_err(ApiError::from_invalid_request)
     }
 }
 
@@ -62,9 +62,9 @@ pub fn list_query_pairs(parts: &Parts) -> impl Iterator<Item = &str> {
     parts.uri.query().unwrap_or_default().split('&').filter(|pair| !OPTIONAL_EMPTY_PARAMETERS.contains(pair))
 }
 
-pub fn parse_query<'a, T: DeserializeOwned>(pairs: impl IntoIterator<Item = &'a str>) -> ApiResult<T> {
-    let uri = format!("/?{}", Vec::from_iter(pairs).join("&")).parse().map_err(ApiError::from_invalid_request)?;
-    Ok(axum::extract::Query::try_from_uri(&uri).map_err(ApiError::from_invalid_request)?.0)
+pub fn parse_query<'a, T: DeserializeOwned>(pairs: impl IntoIterator<Item = &'a str>) -> anyhow::Result<T> {
+    let uri = format!("/?{}", Vec::from_iter(pairs).join("&")).parse()?;
+    Ok(axum::extract::Query::try_from_uri(&uri)?.0)
 }
 
 /// The device, for a handler that reads records. The response to `HEAD` has no body, so its reads do not count as seen.

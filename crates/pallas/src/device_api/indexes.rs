@@ -62,10 +62,17 @@ impl<T: DeserializeOwned, S: Sync> FromRequestParts<S> for IndexQuery<T> {
     type Rejection = ApiError;
 
     async fn from_request_parts(parts: &mut Parts, _: &S) -> ApiResult<Self> {
-        let ConditionParameters { equal, prefix, min, max, r#type } = parse_query(list_query_pairs(parts))?;
+        let ConditionParameters { equal, prefix, min, max, r#type } =
+            parse_query(list_query_pairs(parts)).map_err(ApiError::from_invalid_request)?;
         let operands = [equal, min, max].map(|operand| operand.map(|operand| r#type.convert_to_json(operand)));
         let is_condition = |pair: &str| CONDITION_PARAMETERS.contains(&pair.split('=').next().unwrap_or_default());
-        let other_parameters = parse_query(list_query_pairs(parts).filter(|pair| !is_condition(pair)))?;
+        let other_parameters =
+            parse_query(list_query_pairs(parts).filter(|pair| !is_condition(pair))).map_err(|error| {
+                ApiError::from_invalid_request(format!(
+                    "{error}; the condition takes {}",
+                    CONDITION_PARAMETERS.join(", ")
+                ))
+            })?;
         Ok(Self(create_condition(prefix, operands)?, other_parameters))
     }
 }
