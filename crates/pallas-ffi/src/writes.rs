@@ -95,7 +95,7 @@ impl Device {
         Ok(self.0.delete(&collection, &id).await?)
     }
 
-    /// Writes an atomic batch. A repeated `idempotency_key` returns the id of the first write and adds none.
+    /// Writes a transaction. A repeated `idempotency_key` returns the id of the first write and adds none.
     #[uniffi::method(default(idempotency_key = None))]
     pub async fn write(&self, changes: Vec<Change>, idempotency_key: Option<String>) -> Result<WriteId> {
         Ok(self.0.write(changes, idempotency_key).await?)

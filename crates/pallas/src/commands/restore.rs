@@ -169,7 +169,7 @@ fn print_adoption(report: &AdoptionReport, options: AdoptionOptions) {
     println!("Conflicts: {} resolved, {} added", report.resolved_conflict_count, report.added_conflict_count);
     if report.edited_count > 0 {
         print_keys(
-            "Edited since the recovery, or in a batch with such a record",
+            "Edited since the recovery, or in a transaction with such a record",
             report.edited_count,
             &report.edited_keys,
         );
