@@ -60,8 +60,8 @@ variants. Another 50,000 from 6100270000, with two variants each, then had five 
 adoption the values are right, but one value that the branch listed is not listed. Their offsets are 6540, 30447, 33300, 37321 and 46696. A purge had erased the listing of an earlier adoption and kept its original, and the next adoption took that write id for done. It now derives another.
 
 With all eight variants, 2 of the next 4,400 seeds failed alike: the id of a listing depended on the number of earlier changes, so one with another value passed for it.
-It now compares the values. A campaign from 930300000 then found one further cause, at the offsets 34860 and 36489, which the README lists. The adoption would have to compare
-the descriptors of every record that a lost stripe has deleted or created.
+It now compares the values. A campaign from 930300000 then found one further cause, at the offsets 34860 and 36489: a lost stripe had created a deleted record again, so the conflict of its attachment lacked the previous descriptor.
+An adoption now also compares the overwritten descriptors of each record that a lost stripe has written.
 
 The planner has 3,220 lines without tests, down from 3,771, where the review had estimated 700. The merge, the retries and the imports are gone, but
 an adoption needs the branch's log, and reusable ids need the purge.

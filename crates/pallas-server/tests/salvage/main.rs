@@ -21,7 +21,7 @@ use self::comparison::{Comparison, describe_log};
 use self::recovered_site::{RecoveredSite, Variant};
 
 /// Each of these has found a bug. They reach their cases only while the generator is unchanged.
-const EARLIER_FAILED_SEEDS: [u64; 52] = [
+const EARLIER_FAILED_SEEDS: [u64; 54] = [
     41,
     71,
     170,
@@ -74,6 +74,8 @@ const EARLIER_FAILED_SEEDS: [u64; 52] = [
     6100316696,
     930_203_736,
     930_204_393,
+    930_334_860,
+    930_336_489,
 ];
 
 fn select_seeds() -> Range<u64> {
@@ -90,13 +92,6 @@ fn random_branches_are_salvaged_in_any_order() {
 #[test]
 fn the_seeds_that_have_found_bugs_pass() {
     assert_eq!(list_failed_seeds(EARLIER_FAILED_SEEDS.into_iter()), [0; 0], "failed seeds");
-}
-
-/// Known issue: an adoption compares no descriptor that only the shared log has written.
-#[test]
-#[should_panic(expected = "failed seeds")]
-fn an_overwritten_attachment_is_listed_after_a_lost_stripe_has_created_its_record_again() {
-    assert_eq!(list_failed_seeds([930_334_860, 930_336_489].into_iter()), [0; 0], "failed seeds");
 }
 
 /// Returns the number of records that needed an adoption.

@@ -6,7 +6,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
 use pallas_codec::entry::{LogEntry, Operation, Outcome, RecordKey, WriteId, WritePosition};
-use pallas_wire::collection::{CHUNK_COLLECTION, ORIGIN_COLLECTION, is_portable_collection};
+use pallas_wire::attachment::{create_descriptor_prefix, find_descriptor_prefix};
+use pallas_wire::collection::{ATTACHMENT_COLLECTION, CHUNK_COLLECTION, ORIGIN_COLLECTION, is_portable_collection};
 use pallas_wire::erasure::hash_key;
 use pallas_wire::ids::BranchId;
 use pallas_wire::write::Change;
@@ -50,6 +51,8 @@ impl Replay {
         let (mut keys, entries) = self.scan_log(run_query)?;
         let unsealed_writes = self.read_unsealed_writes(run_query, &keys)?;
         self.evaluate_writes(run_query, &unsealed_writes, &[])?;
+        let descriptor_keys = self.list_overwritten_descriptors(run_query, &keys)?;
+        keys.extend(descriptor_keys.into_iter().map(|key| (hash_key(&key), key)));
         let mut writes = self.list_differing_writes(run_query, entries)?;
         for (id, origin) in self.origins.iter_changes(Rank::default()) {
             let Some(position) = origin.resolved_position.filter(|_| origin.outcome.is_effective()) else { continue };
@@ -85,6 +88,29 @@ impl Replay {
         let (chunks, others): (Vec<_>, _) =
             groups.into_iter().partition(|(root, _)| root.collection == CHUNK_COLLECTION);
         Ok(chunks.into_iter().chain(others).map(|(_, group)| group).collect())
+    }
+
+    /// Returns the descriptors that a shared write has overwritten, of those records of `keys` that have an origin up to
+    /// the fork position. A lost stripe may have created or deleted the record, which decides whether the conflict shows
+    /// the previous descriptor.
+    fn list_overwritten_descriptors(
+        &self,
+        run_query: QueryRunner<'_>,
+        keys: &BTreeMap<u64, RecordKey>,
+    ) -> QueryResult<Vec<RecordKey>> {
+        let changes = self.origins.iter_changes(Rank::default());
+        let shared_changes = changes.take_while(|(_, origin)| origin.rank.position <= self.fork.position);
+        let record_keys = shared_changes.filter_map(|(id, _)| keys.get(&id.key_digest));
+        let prefixes = BTreeSet::from_iter(record_keys.map(|key| create_descriptor_prefix(&key.collection, &key.id)));
+        if prefixes.is_empty() {
+            return Ok(Vec::new());
+        }
+        let has_prefix =
+            |key: &RecordKey| find_descriptor_prefix(key).is_some_and(|prefix| prefixes.contains(&prefix.id));
+        let entries = read_changes(run_query, ATTACHMENT_COLLECTION, "", WritePosition(0))?.into_iter();
+        let overwrites =
+            entries.filter(|entry| entry.position <= self.fork.position && entry.outcome == Outcome::Overwrote);
+        Ok(overwrites.map(|entry| entry.key).filter(has_prefix).collect())
     }
 
     /// `entries` are those of [`Self::scan_log`].
