@@ -55,7 +55,7 @@ use rand::Rng;
 use self::attachments::OpenUploads;
 pub use self::attachments::{Completion, UploadPart, UploadState, UploadStep};
 pub use self::block_jobs::{BlockJob, BlockResult};
-pub use self::client::{Client, ConcurrentEdit, DeviceValue, PeerChange, PendingUpload};
+pub use self::client::{BootTime, Client, ConcurrentEdit, DeviceValue, PeerChange, PendingUpload};
 pub use self::error::ClientError;
 pub use self::idempotency::REMEMBERED_IDEMPOTENCY_KEY_COUNT;
 pub use self::ready::{Output, Ready};
@@ -254,9 +254,10 @@ impl Device {
         Ok(self.client.set_attachment_limit(storage, name, attachment_bytes)?)
     }
 
-    /// Sets the time at which the ages of subscriptions are measured. `time_ms` is the wall clock, since 1970.
-    pub fn set_clocks(&mut self, now: Instant, time_ms: i64) {
-        self.client.set_clocks(now, time_ms);
+    /// Sets the time at which the ages of subscriptions are measured. `time_ms` is the wall clock, since 1970. The times
+    /// of this transaction's writes must be read after it.
+    pub fn set_clocks(&mut self, now: Instant, time_ms: i64, boot_time: BootTime) {
+        self.client.set_clocks(now, time_ms, boot_time);
     }
 
     /// Returns the JSON Schemas that this device applies, by collection.

@@ -1,7 +1,7 @@
 //! Checks provisional reads against a model (rule P7).
 //!
-//! Three production clients share one log in memory. They come and go, meet each other, restart and have different
-//! clocks, and a carrier delivers their writes without their knowledge. Each write increments a member of its own, so
+//! Three production clients share one log in memory. They come and go, meet each other, restart, boot and have
+//! wall clocks that jump, and a carrier delivers their writes without their knowledge. Each write increments a member of its own, so
 //! a value shows exactly which writes it includes, and how often.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -10,7 +10,9 @@ use std::time::Duration;
 use pallas_codec::entry::{LogEntry, Operation, RecordKey, WriteId};
 use pallas_codec::signing::SigningKey;
 use pallas_device_core::memory_storage::MemoryStorage;
-use pallas_device_core::{Client, Consistency, Event, Read, ReadId, ReadOutput, ReadValue, RecordView, WriteRequest};
+use pallas_device_core::{
+    BootTime, Client, Consistency, Event, Read, ReadId, ReadOutput, ReadValue, RecordView, WriteRequest,
+};
 use pallas_model::execution::push::{Follower, RecentChanges};
 use pallas_model::execution::{MemorySnapshots, QuerySource, answer_from_log};
 use pallas_model::record::{LogReader, append_writes};
@@ -39,7 +41,9 @@ type Failure = Box<dyn std::error::Error>;
 struct Device {
     client: Client,
     storage: MemoryStorage,
+    /// The wall clock minus the boot clock.
     clock_offset_ms: i64,
+    last_boot: (u128, Instant),
     session: Option<Session>,
     /// For each unfinished read, whether it includes peers, and the number of writes at its start.
     reads: BTreeMap<ReadId, (bool, usize)>,
@@ -97,7 +101,14 @@ impl Simulation {
             let selection = Selection::Prefix { collection: COLLECTION.into(), prefix: String::new() };
             client.set_subscription(&mut storage, COLLECTION, Some(selection)).expect("the store is empty");
             let clock_offset_ms = rng.random_range(0..10_000_000);
-            Device { client, storage, clock_offset_ms, session: None, reads: BTreeMap::new() }
+            Device {
+                client,
+                storage,
+                clock_offset_ms,
+                last_boot: Default::default(),
+                session: None,
+                reads: BTreeMap::new(),
+            }
         });
         let (devices, (now, links, log, writes, notice_count)) = (devices.collect(), Default::default());
         let mut simulation = Self { rng, now, devices, links, log, writes, notice_count };
@@ -118,6 +129,7 @@ impl Simulation {
                 self.replace_session(index, is_online)?;
             }
             14..15 => self.restart_device(index)?,
+            99 => self.change_clock(index)?,
             15..20 if index != other => self.toggle_link(index, other),
             20..26 => self.deliver_by_carrier(index),
             26..40 => {
@@ -182,13 +194,30 @@ impl Simulation {
     fn advance_time(&mut self, duration_ms: u64) {
         self.now = self.now + Duration::from_millis(duration_ms);
         for index in 0..DEVICE_COUNT {
-            let time_ms = self.get_time_ms(index);
-            self.devices[index].client.set_clocks(self.now, time_ms);
+            let (time_ms, boot_time) = (self.get_time_ms(index), self.get_boot_time(index));
+            self.devices[index].client.set_clocks(self.now, time_ms, boot_time);
         }
     }
 
+    /// Sets the wall clock, or boots a host whose wall clock then starts at the same time as at its last boot.
+    fn change_clock(&mut self, index: usize) -> Result<(), Failure> {
+        let device = &mut self.devices[index];
+        if self.rng.random() {
+            device.last_boot = (device.last_boot.0 + 1, self.now);
+            return self.restart_device(index);
+        }
+        device.clock_offset_ms += choose_value(&mut self.rng, &[-60_000, -5000, -90, 90, 5000, 60_000]);
+        self.advance_time(0);
+        Ok(())
+    }
+
+    fn get_boot_time(&self, index: usize) -> BootTime {
+        let (boot_id, start_time) = self.devices[index].last_boot;
+        BootTime { boot_id, elapsed_ms: (self.now - start_time).as_millis() as i64 }
+    }
+
     fn get_time_ms(&self, index: usize) -> i64 {
-        self.now.0.as_millis() as i64 + self.devices[index].clock_offset_ms
+        self.get_boot_time(index).elapsed_ms + self.devices[index].clock_offset_ms
     }
 
     fn submit_write(&mut self, index: usize) -> Result<(), Failure> {

@@ -63,7 +63,7 @@ use self::position_bounds::PositionBounds;
 use self::progress::UploadProgress;
 pub(crate) use self::provisional::PendingEdits;
 use self::provisional::Provisional;
-pub use self::provisional::{ConcurrentEdit, DeviceValue, PeerChange};
+pub use self::provisional::{BootTime, ConcurrentEdit, DeviceValue, PeerChange};
 use self::reads::Reads;
 use self::release::WriteRelease;
 use self::schemas::Schemas;
@@ -179,11 +179,6 @@ impl Client {
         selection: Option<Selection>,
     ) -> Result<(), ClientError> {
         self.subscriptions.set_selection(storage, &mut self.cache, name, selection)
-    }
-
-    /// See [`crate::Device::set_clocks`].
-    pub fn set_clocks(&mut self, now: Instant, time_ms: i64) {
-        (self.ages.now, self.ages.time_ms) = (now, time_ms);
     }
 
     pub fn list_subscriptions(&self) -> Vec<SubscriptionStatus> {

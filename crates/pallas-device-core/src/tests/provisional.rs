@@ -15,7 +15,7 @@ use serde_json::{Value, json};
 use super::fixture::{COLLECTION, Fixture, convert_to_json, create_change, create_key};
 use crate::client::Client;
 use crate::storage::Table;
-use crate::{Consistency, Read, ReadOutput, ReadValue, RecordView, WriteRequest};
+use crate::{BootTime, Consistency, Read, ReadOutput, ReadValue, RecordView, WriteRequest};
 
 fn create_peer(index: usize) -> Peer {
     Peer::new(SigningKey::from_seed(&[index as u8; 32]).public_key(), format!("phone-{index}"), Role::Device)
@@ -27,7 +27,7 @@ struct Team {
     /// As the others see each device.
     peers: Vec<Peer>,
     time_ms: i64,
-    /// Each device's wall clock in `exchange_writes` is `time_ms` plus its offset.
+    /// Each device's boot clock is `time_ms`, and its wall clock is `time_ms` plus its offset.
     clock_offsets_ms: Vec<i64>,
 }
 
@@ -49,12 +49,19 @@ impl Team {
         Self { devices: devices.collect(), peers, time_ms: 1000, clock_offsets_ms: vec![0; device_count] }
     }
 
+    /// Returns the wall clock of the device.
+    fn set_clocks(&mut self, index: usize) -> i64 {
+        let (device, time_ms) = (&mut self.devices[index], self.time_ms + self.clock_offsets_ms[index]);
+        device.client.set_clocks(device.now, time_ms, BootTime { boot_id: 0, elapsed_ms: self.time_ms });
+        time_ms
+    }
+
     fn submit_change(&mut self, index: usize, change: Change) {
         self.time_ms += 10;
-        let Fixture { client, storage, .. } = &mut self.devices[index];
-        client
-            .submit_write(storage, WriteRequest { changes: vec![change], time_ms: self.time_ms, idempotency_key: None })
-            .unwrap();
+        let request = WriteRequest { changes: vec![change], time_ms: self.set_clocks(index), idempotency_key: None };
+        let device = &mut self.devices[index];
+        device.client.submit_write(&mut device.storage, request).unwrap();
+        device.take_requests();
     }
 
     fn submit_write(&mut self, index: usize, id: &str, operation: Operation, value: Value) {
@@ -63,14 +70,15 @@ impl Team {
 
     /// Connects all devices anew, and passes their messages until none is left.
     fn exchange_writes(&mut self) {
+        (0..self.devices.len()).for_each(|index| _ = self.set_clocks(index));
         for (index, device) in self.devices.iter_mut().enumerate() {
             let others = self.peers.iter().enumerate().filter(|&(other, _)| other != index);
             others.for_each(|(other, peer)| device.client.add_peer(ConnectionId(other as u64), peer.clone()));
         }
         for sender in (0..self.devices.len()).cycle().take(100) {
+            self.devices[sender].now = self.devices[sender].now + std::time::Duration::from_secs(1);
+            self.set_clocks(sender);
             let device = &mut self.devices[sender];
-            device.now = device.now + std::time::Duration::from_secs(1);
-            device.client.set_clocks(device.now, self.time_ms + self.clock_offsets_ms[sender]);
             device.take_requests();
             let (messages, _) = device.client.collect_provisional_messages(device.now, &mut device.storage, 1).unwrap();
             for (ConnectionId(receiver), message) in messages {
@@ -258,9 +266,10 @@ fn a_saved_state_replaces_a_write_and_an_uninformed_author_cannot_bring_it_back(
 fn a_device_that_was_killed_at_the_site_adds_the_increments_that_its_peers_made_afterwards() {
     let mut team = Team::create(2, &[create_change("ors", Operation::Put, json!({"count": 10}))]);
     team.submit_write(0, "ors", Operation::Increment, json!({"count": -1}));
+    team.time_ms = 60_000;
+    team.set_clocks(1);
     let device = &mut team.devices[1];
     device.server.save_change(create_change("ors", Operation::Increment, json!({"count": 100})));
-    device.client.set_clocks(device.now, 60_000);
     device.connect();
     device.exchange_messages();
     device.restart();
@@ -274,21 +283,22 @@ fn a_device_that_was_killed_at_the_site_adds_the_increments_that_its_peers_made_
     assert_eq!((&record.value[..], record.peer_changes[0].uncertain_count), (&br#"{"count":108}"#[..], 1));
 }
 
-/// Returns a record of count 10 whose increment by -1 is saved but still pending on its author. The reader's wall clock
-/// advances by an extra `clock_jump_ms` between its last session and its first exchange with that author.
-fn read_delivered_increment(clock_jump_ms: i64) -> Value {
+/// Returns a record of count 10 whose increment by -1 is saved but still pending on its author, device 0.
+/// `change_clocks` runs between the reader's last session and its first exchange with that author.
+fn read_delivered_increment(change_clocks: impl FnOnce(&mut Team)) -> Value {
     let mut team = Team::create(2, &[create_change("ors", Operation::Put, json!({"count": 10}))]);
     team.submit_write(0, "ors", Operation::Increment, json!({"count": -1}));
     let delivered = team.devices[0].client.list_writes(&team.devices[0].storage, Default::default(), None, 1).unwrap();
+    team.time_ms = 60_000;
+    team.set_clocks(1);
     let reader = &mut team.devices[1];
     reader.server.save_write(delivered.items[0].write.clone(), "phone-0");
-    reader.now = reader.now + std::time::Duration::from_secs(60);
-    reader.client.set_clocks(reader.now, 60_000);
     reader.connect();
     reader.exchange_messages();
     reader.disconnect();
-    reader.now = reader.now + std::time::Duration::from_secs(60);
-    (team.time_ms, team.clock_offsets_ms[1]) = (120_000, clock_jump_ms);
+    reader.take_requests();
+    team.time_ms = 120_000;
+    change_clocks(&mut team);
 
     team.exchange_writes();
 
@@ -297,15 +307,16 @@ fn read_delivered_increment(clock_jump_ms: i64) -> Value {
 }
 
 #[test]
-fn a_delivered_increment_counts_once() {
-    assert_eq!(read_delivered_increment(0), json!({"count": 9}));
-}
-
-/// Known issue: the jump inflates `position_age_ms`, so the author considers its write newer than the reader's position.
-#[test]
-#[should_panic(expected = "the increment must count once")]
 fn a_delivered_increment_counts_once_after_a_clock_jump() {
-    assert_eq!(read_delivered_increment(3_600_000), json!({"count": 9}), "the increment must count once");
+    for (index, jump_ms) in [(0, 0), (1, 3_600_000), (1, -100_000), (0, 3_600_000), (0, -100_000)] {
+        for has_restart in [false, true] {
+            let record = read_delivered_increment(|team| {
+                team.clock_offsets_ms[index] = jump_ms;
+                team.devices.iter_mut().filter(|_| has_restart).for_each(Fixture::restart);
+            });
+            assert_eq!(record, json!({"count": 9}), "device {index}, jump_ms {jump_ms}, has_restart {has_restart}");
+        }
+    }
 }
 
 #[test]

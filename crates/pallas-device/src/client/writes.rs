@@ -118,8 +118,11 @@ impl Device {
         changes: Vec<Change>,
         idempotency_key: Option<String>,
     ) -> Result<WriteId, ClientError> {
-        let request = WriteRequest { changes, time_ms: get_time_ms(), idempotency_key };
-        self.call_when_space_is_free(false, move |engine| engine.machine.submit_write(&mut engine.store, request)).await
+        let append_write = move |engine: &mut Engine| {
+            let request = WriteRequest { changes, time_ms: get_time_ms(), idempotency_key };
+            engine.machine.submit_write(&mut engine.store, request)
+        };
+        self.call_when_space_is_free(false, append_write).await
     }
 
     /// Repeats `append_write` while the outbox is full and about to drain.

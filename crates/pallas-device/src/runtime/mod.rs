@@ -2,6 +2,7 @@
 //! covers it, and releases results and messages only after the commit.
 
 mod block_worker;
+mod boot_clock;
 mod engine;
 mod host;
 mod network;
@@ -23,6 +24,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot, watch};
 
 use self::block_worker::BlockWorker;
+use self::boot_clock::read_boot_time;
 pub use self::engine::{Engine, Responder};
 pub use self::host::HostEvent;
 use self::host::RunState;
@@ -226,7 +228,7 @@ impl<'a> Driver<'a> {
                 () = tokio::time::sleep(deadline - wait_start) => {}
             }
             let now = self.get_time();
-            self.engine.iter_mut().for_each(|engine| engine.machine.set_clocks(now, crate::client::get_time_ms()));
+            self.set_clocks(now);
             let result = if now - wait_start >= FREEZE_THRESHOLD {
                 self.handle_wake_up()
             } else {
@@ -242,6 +244,11 @@ impl<'a> Driver<'a> {
 
     fn get_time(&self) -> Instant {
         Instant(self.start_time.elapsed())
+    }
+
+    fn set_clocks(&mut self, now: Instant) {
+        let (time_ms, boot_time) = (crate::client::get_time_ms(), read_boot_time());
+        self.engine.iter_mut().for_each(|engine| engine.machine.set_clocks(now, time_ms, boot_time));
     }
 
     fn finish_transaction(&mut self) -> Result<(), StorageError> {
@@ -333,6 +340,7 @@ impl<'a> Driver<'a> {
         if self.engine.is_err() {
             self.engine = Ok(Engine::load(&self.files, &self.config, &self.identity)?);
             tracing::info!("the store works again");
+            self.set_clocks(self.get_time());
             self.handle_input(Input::PowerChanged { is_charging: self.status.is_charging })?;
         }
         self.engine.iter_mut().for_each(|engine| engine.machine.set_background(self.status.is_suspended));

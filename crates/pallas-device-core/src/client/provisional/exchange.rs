@@ -29,7 +29,7 @@ const MAX_SCANNED_BYTES: usize = 512 << 10;
 const BATCH_DURATION: Duration = Duration::from_millis(1);
 const BYTE_DURATION: Duration = Duration::from_nanos(500);
 
-/// Each device reads its clock once for a whole transaction.
+/// Each device reads its clock once for a whole transaction, and tolerates small jumps of it.
 const CLOCK_MARGIN_MS: i64 = 1000;
 
 type Messages = Vec<(ConnectionId, ProvisionalMessage)>;
@@ -47,9 +47,11 @@ struct PeerState {
 #[derive(Debug)]
 struct Transfer {
     request: PendingRequest,
-    /// The writes from this outbox index on, and those after this time, are newer than the position of the request.
+    /// The writes from this outbox index on are newer than the position of the request.
     newer_index: u64,
+    /// So are those after this time, if the wall clock has not jumped between them and the request.
     newer_time_ms: i64,
+    first_timed_index: u64,
     next_index: u64,
     awaits_receipt: bool,
     last_batch_time: Instant,
@@ -96,6 +98,7 @@ impl Client {
                     request,
                     newer_index: self.outbox.indexes().end,
                     newer_time_ms,
+                    first_timed_index: self.provisional.clock_span.get_first_index(),
                     next_index: 0,
                     awaits_receipt: false,
                     last_batch_time: Instant::default(),
@@ -137,7 +140,7 @@ impl Client {
     }
 
     fn send_pending_requests(&mut self) {
-        let super::Provisional { held, exchange, ranges, .. } = &mut self.provisional;
+        let super::Provisional { held, clock_span, exchange, ranges, .. } = &mut self.provisional;
         let ((position, time_ms), ranges) = (held.get_newest_position(), ranges.as_deref().unwrap_or_default());
         for (&connection, state) in &mut exchange.peers {
             if std::mem::take(&mut state.is_request_outdated) && (state.request_number > 0 || !ranges.is_empty()) {
@@ -148,7 +151,7 @@ impl Client {
                     known_writes: held.list_known_writes(state.peer.key),
                     branch: self.outbox.get_branch(),
                     position,
-                    position_age_ms: self.ages.time_ms.saturating_sub(time_ms).max(0) as u64,
+                    position_age_ms: clock_span.compute_min_age_ms(time_ms, self.ages.time_ms),
                 };
                 exchange.messages.push((connection, ProvisionalMessage::Request(request)));
             }
@@ -264,7 +267,7 @@ impl Client {
         write: &PendingWrite,
     ) -> Result<WritePosition, StorageError> {
         if index >= transfer.newer_index
-            || (transfer.newer_time_ms..=self.ages.time_ms).contains(&write.time_ms)
+            || (index >= transfer.first_timed_index && write.time_ms >= transfer.newer_time_ms)
             || Mutation::TrustPendingPeerWrite.is_enabled()
         {
             return Ok(transfer.request.position);

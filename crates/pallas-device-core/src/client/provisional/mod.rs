@@ -4,11 +4,13 @@
 //! |---|---|
 //! | `exchange` | Requests the writes from each connected peer, and answers its request |
 //! | `held_writes` | Stores them, with what the device knows about their positions in the log |
+//! | `clock_span` | Says which stored times no jump of the wall clock separates from the present |
 //! | `erased_keys` | Remembers the erased records, whose writes a peer may still offer |
 //! | `view` | Selects the writes that a saved state certainly lacks, and merges them with the device's own |
 //! | `authorship` | Says who has changed which members, and which of those changes are concurrent |
 
 mod authorship;
+mod clock_span;
 mod erased_keys;
 mod exchange;
 mod held_writes;
@@ -21,8 +23,11 @@ use pallas_wire::collection::is_reserved_collection;
 use pallas_wire::identity::RevocationList;
 use pallas_wire::provisional::KeyRange;
 use pallas_wire::query::Selection;
+use pallas_wire::time::Instant;
 
 pub use self::authorship::{ConcurrentEdit, DeviceValue, PeerChange};
+pub use self::clock_span::BootTime;
+use self::clock_span::ClockSpan;
 use self::erased_keys::ErasedKeys;
 use self::exchange::Exchange;
 use self::held_writes::HeldWrites;
@@ -36,6 +41,7 @@ use crate::storage::{Storage, StorageError};
 #[derive(Debug)]
 pub(super) struct Provisional {
     held: HeldWrites,
+    clock_span: ClockSpan,
     erased_keys: ErasedKeys,
     exchange: Exchange,
     /// Those of the subscriptions. `None` until the first transaction.
@@ -52,7 +58,8 @@ impl Provisional {
         // A power loss can undo the deletion of rows.
         held.remove_writes(storage, |_, write| erased_keys.may_erase(&write.write))?;
         let (exchange, ranges, subscription_positions, first_informed_read) = Default::default();
-        Ok(Self { held, erased_keys, exchange, ranges, subscription_positions, first_informed_read })
+        let clock_span = ClockSpan::load(storage)?;
+        Ok(Self { held, clock_span, erased_keys, exchange, ranges, subscription_positions, first_informed_read })
     }
 
     /// Forgets all, because a forced recovery reuses positions.
@@ -81,6 +88,12 @@ impl Provisional {
 }
 
 impl Client {
+    /// See [`crate::Device::set_clocks`].
+    pub fn set_clocks(&mut self, now: Instant, time_ms: i64, boot_time: BootTime) {
+        (self.ages.now, self.ages.time_ms) = (now, time_ms);
+        self.provisional.clock_span.record_clocks(time_ms, boot_time, self.outbox.indexes().end);
+    }
+
     /// Returns the producers whose last writes an answer must report (rules W4 and P7).
     pub(super) fn list_reported_producers(&self) -> Vec<ProducerId> {
         [self.outbox.list_unreleased_producers(), self.provisional.held.iter_producers_with_writes().collect()].concat()
@@ -96,6 +109,7 @@ impl Client {
 
     /// Follows the subscriptions, and removes the writes that their saved states have replaced.
     pub(super) fn update_peer_writes(&mut self, storage: &mut dyn Storage) -> Result<(), StorageError> {
+        self.provisional.clock_span.store_span(storage)?;
         let is_readable = |range: &KeyRange| self.access.check(|access| access.can_read(&range.collection)).is_ok();
         let (mut ranges, mut positions) = (Vec::new(), Vec::new());
         for subscription in self.cache.subscriptions.values() {
