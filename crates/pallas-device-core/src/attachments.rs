@@ -308,9 +308,7 @@ impl Device {
         let deletion = self.client.discard_upload(storage, attachment)?;
         delete_upload_state(storage, attachment)?;
         self.open_uploads.find_upload(&attachment.upload_id).into_iter().for_each(|upload| upload.is_cancelled = true);
-        // If this write does not fit, the upload expires instead.
-        _ = ClientError::split_storage_error(self.client.submit_changes(storage, vec![deletion], time_ms, None))?;
-        Ok(())
+        Ok(self.client.log_upload_end(storage, deletion, time_ms)?)
     }
 
     /// See [`Client::find_background_upload`](crate::Client::find_background_upload).

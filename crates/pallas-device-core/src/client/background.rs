@@ -23,6 +23,10 @@ use crate::storage::{Storage, StorageError, Table};
 use crate::{ClientError, UploadState};
 
 const ROW_PREFIX: &[u8] = b"upload/";
+/// Starts the keys of the client state's rows that have an element of [`BackgroundUploads::unlogged_ends`].
+const END_ROW_PREFIX: &str = "upload end/";
+/// The write that ends an upload is smaller.
+const MAX_END_WRITE_BYTES: u64 = 4096;
 
 #[derive(Debug, Serialize, Deserialize)]
 struct Row {
@@ -73,9 +77,17 @@ impl BackgroundUpload {
     }
 }
 
-/// By the outbox index of their placeholders.
 #[derive(Debug, Default)]
-pub(crate) struct BackgroundUploads(BTreeMap<u64, BackgroundUpload>);
+pub(crate) struct BackgroundUploads {
+    /// By the outbox index of their placeholders.
+    uploads: BTreeMap<u64, BackgroundUpload>,
+    /// The deletions of progress records for which the outbox had no space, each with its time.
+    unlogged_ends: Vec<(Change, i64)>,
+}
+
+fn create_end_row_key(deletion: &Change) -> Vec<u8> {
+    [END_ROW_PREFIX, &deletion.key.id].concat().into()
+}
 
 fn create_row_key(index: u64) -> Vec<u8> {
     [ROW_PREFIX, &index.to_be_bytes()].concat()
@@ -111,31 +123,37 @@ impl BackgroundUploads {
         for id in unused_ids.iter().filter(|id| outbox.find_chunk_owner(id).is_none()) {
             delete_chunk(storage, id)?;
         }
-        Ok(Self(uploads))
+        let mut unlogged_ends = Vec::new();
+        for row_key in storage.list_keys(Table::ClientState, END_ROW_PREFIX.as_bytes(), usize::MAX)? {
+            if row_key.starts_with(END_ROW_PREFIX.as_bytes()) {
+                unlogged_ends.extend(load_row(storage, Table::ClientState, &row_key)?);
+            }
+        }
+        Ok(Self { uploads, unlogged_ends })
     }
 
     pub fn has_placeholder(&self, write_id: WriteId) -> bool {
-        self.0.values().any(|upload| upload.row.placeholder == write_id)
+        self.uploads.values().any(|upload| upload.row.placeholder == write_id)
     }
 
     pub fn count_uploads(&self) -> usize {
-        self.0.len()
+        self.uploads.len()
     }
 
     pub fn sum_remaining_bytes(&self) -> u64 {
-        self.0.values().map(|upload| (upload.attachment.size - upload.next_offset) as u64).sum()
+        self.uploads.values().map(|upload| (upload.attachment.size - upload.next_offset) as u64).sum()
     }
 
     /// Oldest first, each with the bytes that have no write yet.
     pub fn iter_uploads(&self) -> impl Iterator<Item = (&Attachment, usize)> {
-        self.0.values().map(|upload| (&upload.attachment, upload.attachment.size - upload.next_offset))
+        self.uploads.values().map(|upload| (&upload.attachment, upload.attachment.size - upload.next_offset))
     }
 
     /// Iterates over the uploads that no later one of the same name suspends. They resume if that is cancelled.
     fn iter_active(&self, outbox: &Outbox) -> impl Iterator<Item = (u64, &BackgroundUpload)> {
-        self.0.iter().map(|(&index, upload)| (index, upload)).filter(|&(index, upload)| {
+        self.uploads.iter().map(|(&index, upload)| (index, upload)).filter(|&(index, upload)| {
             upload.find_replacing_write(index, outbox).is_none()
-                && self.0.range(index + 1..).all(|(_, later)| later.attachment.key != upload.attachment.key)
+                && self.uploads.range(index + 1..).all(|(_, later)| later.attachment.key != upload.attachment.key)
         })
     }
 
@@ -144,7 +162,7 @@ impl BackgroundUploads {
     }
 
     pub fn find_active_upload(&self, outbox: &Outbox, key: &AttachmentKey) -> Option<&Attachment> {
-        let (&index, upload) = self.0.iter().rfind(|(_, upload)| upload.attachment.key == *key)?;
+        let (&index, upload) = self.uploads.iter().rfind(|(_, upload)| upload.attachment.key == *key)?;
         upload.find_replacing_write(index, outbox).is_none().then_some(&upload.attachment)
     }
 
@@ -156,7 +174,7 @@ impl BackgroundUploads {
 
     /// Deletes the upload with `upload_id`, and its chunks that have no write.
     pub fn remove_upload(&mut self, storage: &mut dyn Storage, upload_id: &str) -> Result<(), StorageError> {
-        for (index, upload) in self.0.extract_if(.., |_, upload| upload.attachment.upload_id == upload_id) {
+        for (index, upload) in self.uploads.extract_if(.., |_, upload| upload.attachment.upload_id == upload_id) {
             storage.delete(Table::Content, &create_row_key(index))?;
             for offset in upload.iter_offsets() {
                 delete_chunk(storage, &upload.attachment.create_chunk_key(offset).id)?;
@@ -191,7 +209,7 @@ impl Client {
         match result {
             Ok(_) => {
                 let upload = BackgroundUpload { row, attachment, next_offset: 0, lost_offsets: Vec::new() };
-                self.background.0.insert(index, upload);
+                self.background.uploads.insert(index, upload);
             }
             Err(_) => storage.delete(Table::Content, &create_row_key(index))?,
         }
@@ -200,7 +218,7 @@ impl Client {
 
     /// Ends the uploads that a saved write of this device has replaced.
     pub(super) fn end_replaced_uploads(&mut self, storage: &mut dyn Storage) -> Result<(), StorageError> {
-        let replaced = self.background.0.iter().filter(|&(&index, upload)| {
+        let replaced = self.background.uploads.iter().filter(|&(&index, upload)| {
             upload
                 .find_replacing_write(index, &self.outbox)
                 .is_some_and(|index| index < self.outbox.pending_indexes().start)
@@ -208,20 +226,46 @@ impl Client {
         for (attachment, time_ms) in
             Vec::from_iter(replaced.map(|(_, upload)| (upload.attachment.clone(), upload.row.time_ms)))
         {
-            // If this write does not fit, the upload expires instead.
-            let result = self
-                .discard_upload(storage, &attachment)
-                .and_then(|deletion| self.submit_changes(storage, vec![deletion], time_ms, None));
-            _ = ClientError::split_storage_error(result)?;
+            if let Ok(deletion) = ClientError::split_storage_error(self.discard_upload(storage, &attachment))? {
+                self.log_upload_end(storage, deletion, time_ms)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Appends `deletion`, a result of [`Self::discard_upload`], to the outbox, now or once that has space.
+    pub(crate) fn log_upload_end(
+        &mut self,
+        storage: &mut dyn Storage,
+        deletion: Change,
+        time_ms: i64,
+    ) -> Result<(), StorageError> {
+        let result = self.submit_changes(storage, vec![deletion.clone()], time_ms, None);
+        if ClientError::split_storage_error(result)? == Err(ClientError::StorageFull) {
+            store_row(storage, Table::ClientState, &create_end_row_key(&deletion), &(&deletion, time_ms))?;
+            self.background.unlogged_ends.push((deletion, time_ms));
+        }
+        Ok(())
+    }
+
+    fn retry_upload_ends(&mut self, storage: &mut dyn Storage) -> Result<(), StorageError> {
+        for _ in 0..self.background.unlogged_ends.len() {
+            if storage.available_bytes(Table::Outbox) >= MAX_END_WRITE_BYTES
+                && let Some((deletion, time_ms)) = self.background.unlogged_ends.pop()
+            {
+                storage.delete(Table::ClientState, &create_end_row_key(&deletion))?;
+                self.log_upload_end(storage, deletion, time_ms)?;
+            }
         }
         Ok(())
     }
 
     /// Appends the writes of the chunks that are placed. The last write of an upload is its completion.
     pub(super) fn advance_background_uploads(&mut self, storage: &mut dyn Storage) -> Result<(), StorageError> {
+        self.retry_upload_ends(storage)?;
         while let Some(session) = self.session.as_ref().filter(|session| session.is_serving())
             && let Some(index) = self.background.find_next_index(&self.outbox)
-            && let Entry::Occupied(mut entry) = self.background.0.entry(index)
+            && let Entry::Occupied(mut entry) = self.background.uploads.entry(index)
         {
             let (upload, content_upload) = (entry.get(), &session.upload.content);
             let (offset, content) = (upload.next_offset, upload.find_content(upload.next_offset));

@@ -385,7 +385,7 @@ fn a_list_or_a_release_does_not_decode_a_batch_for_each_of_its_records() {
     assert!(fixture.storage.outbox_read_count.get() < 50, "{:?}", fixture.storage.outbox_read_count);
 }
 
-/// Cancels a background upload whose placeholder is saved, while the store has `capacity_bytes`, and then removes that limit.
+/// Cancels a background upload whose placeholder is saved, while the store has `capacity_bytes`, and then restarts without it.
 /// Returns whether the server logs the deletion of the progress record, which hides the placeholder.
 fn is_cancellation_logged(capacity_bytes: Option<u64>) -> bool {
     let (mut fixture, signing_key) = (Fixture::create_online(), SigningKey::from_seed(&[1; 32]));
@@ -403,13 +403,14 @@ fn is_cancellation_logged(capacity_bytes: Option<u64>) -> bool {
     device.cancel_upload(&mut fixture.storage, &attachment.upload_id, 0).unwrap();
     fixture.client = device.client;
     fixture.storage.capacity_bytes = None;
+    fixture.restart();
+    fixture.connect();
     fixture.exchange_messages();
 
     fixture.server.log.iter().any(|entry| entry.key == attachment.create_progress_key() && entry.operation == Delete)
 }
 
 #[test]
-#[should_panic(expected = "the placeholder remains after a cancellation with a full outbox")]
 fn a_cancellation_with_a_full_outbox_removes_the_placeholder() {
     assert!(is_cancellation_logged(None), "a cancellation without a capacity limit is not logged");
     assert!(is_cancellation_logged(Some(0)), "the placeholder remains after a cancellation with a full outbox");

@@ -118,7 +118,6 @@ impl World {
             let result = ClientError::split_storage_error(machine.cancel_upload(storage, &upload_id, TIME_MS))?;
             let has_deletion = result.is_ok() && machine.get_status().outbox_write_count > previous_count;
             let deletion = list_pending_upload_writes(machine, storage)?.pop().filter(|_| has_deletion);
-            // Only a full outbox exempts an upload from ending in the log.
             let is_outbox_full = result.is_ok() && storage.available_bytes(Table::Outbox) < MAX_DELETION_BYTES;
             Ok((deletion.is_some() || is_outbox_full).then(|| deletion.map(|write| write.id)))
         });

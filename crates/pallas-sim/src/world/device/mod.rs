@@ -276,7 +276,8 @@ impl World {
             let latency = environment.draw_latency(environment.settings.max_disk_latency);
             environment.schedule_action(latency, Action::Device { index, process_id, task: DeviceTask::FinishFsync });
         }
-        if has_background_uploads {
+        // A device appends the write of a cancellation once its outbox has space.
+        if has_background_uploads || self.history.uploads.cancellations.values().any(Option::is_none) {
             self.register_upload_writes(index);
         }
         result.ok()
