@@ -5,4 +5,6 @@
 - **Cause:** any number that was shorter than its pattern in `_text` counted as a spreadsheet's spelling.
 - **Failed fix:** comparing the number only with the site's record, if that exists. A tester then imported `7` for `007` after a device had
   changed the member, and one such row aborted `--skip-bad-rows`. It is reverted, because a refusal is safer than a wrong value.
-- **Open:** `known_issues/edited_export_refused.py`.
+- **Fix:** the export also states the pattern that the code has as a number, as in `code>#`, and only a number of that pattern is refused. `8` for `007` stays ambiguous.
+- **Rejected:** a checksum of the number. It would reveal a short code after a user has deleted its column.
+- **Test:** `an_edited_code_of_an_export_is_imported_and_a_respelled_one_is_refused`.

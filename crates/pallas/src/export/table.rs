@@ -29,6 +29,9 @@ pub const HISTORY_COLUMNS: [&str; 9] =
 /// The limit of common spreadsheets.
 pub const MAX_COLUMN_COUNT: usize = 16_384;
 
+/// A spreadsheet writes a number of up to this many characters without rounding it.
+const MAX_EXACT_NUMBER_LENGTH: usize = 10;
+
 /// A spreadsheet evaluates a cell that starts with one of these.
 const FORMULA_STARTS: [char; 6] = ['=', '+', '-', '@', '\t', '\r'];
 
@@ -54,7 +57,7 @@ impl Cells {
                 cells.text_members.push(name.clone());
             }
             let column = format_column_name(&name);
-            cells.text_members.extend(text.as_ref().and_then(|text| format_pattern_entry(&column, text)));
+            cells.text_members.extend(text.iter().flat_map(|text| list_pattern_entries(&column, text)));
             let cell = text.map_or_else(|| json.get().to_owned(), |text| guard_text(&text));
             if !is_json(&cell) && !is_spreadsheet_boolean(&cell) && has_spreadsheet_spelling(&cell) {
                 cells.text_members.push(format_spelling_entry(&column, &cell));
@@ -63,7 +66,7 @@ impl Cells {
         }
         let all_cells = cells.by_member.values().chain([&record.id]);
         cells.text_members.extend(all_cells.filter(|cell| may_be_rounded(cell)).cloned());
-        cells.text_members.extend(format_pattern_entry(KEY_COLUMNS[1], &record.id));
+        cells.text_members.extend(list_pattern_entries(KEY_COLUMNS[1], &record.id));
         Ok(cells)
     }
 }
@@ -177,11 +180,15 @@ fn is_pattern(text: &str) -> bool {
     text.starts_with('#') && text.chars().all(|character| "#-:.T ".contains(character))
 }
 
-/// Returns `COLUMN=PATTERN` if `text` is a date or has zeros that a number would lose.
-fn format_pattern_entry(column: &str, text: &str) -> Option<String> {
-    let is_code = || text.parse::<f64>().is_ok_and(|number| number.to_string().len() < text.len());
-    let pattern = (starts_with_date(text) || is_code()).then(|| create_pattern(text))?;
-    is_pattern(&pattern).then(|| format!("{column}={pattern}"))
+/// Returns `COLUMN=PATTERN` if `text` is a date or has zeros that a number would lose. `COLUMN>PATTERN` follows with the
+/// pattern of that number, unless a spreadsheet may round it.
+fn list_pattern_entries(column: &str, text: &str) -> Vec<String> {
+    let number = text.parse::<f64>().ok().map(|number| number.to_string()).filter(|number| number.len() < text.len());
+    let pattern = (starts_with_date(text) || number.is_some()).then(|| create_pattern(text));
+    let Some(pattern) = pattern.filter(|pattern| is_pattern(pattern)) else { return Vec::new() };
+    let exact_number = number.filter(|number| number.len() <= MAX_EXACT_NUMBER_LENGTH);
+    let number_entry = exact_number.map(|number| format!("{column}>{}", create_pattern(&number)));
+    [format!("{column}={pattern}")].into_iter().chain(number_entry).collect()
 }
 
 /// Returns `COLUMN~PATTERN`, which states that the site itself has text in the form of `cell`, such as `1,234.50`.
@@ -189,9 +196,9 @@ pub fn format_spelling_entry(column: &str, cell: &str) -> String {
     format!("{column}~{}", cell.replace(char::is_alphanumeric, "#"))
 }
 
-/// The inverse of [`format_pattern_entry`].
-pub fn parse_pattern_entry(entry: &str) -> Option<(&str, &str)> {
-    entry.rsplit_once('=').filter(|(_, pattern)| is_pattern(pattern))
+/// Returns the column and the pattern of a result of [`list_pattern_entries`] that has `separator`.
+pub fn parse_pattern_entry(entry: &str, separator: char) -> Option<(&str, &str)> {
+    entry.rsplit_once(separator).filter(|(_, pattern)| is_pattern(pattern))
 }
 
 /// Returns a hash of a record that depends neither on the order of its members nor on the spelling of their strings

@@ -289,7 +289,9 @@ fn check_export_row(
     options: &RowOptions,
 ) -> Result<()> {
     let text_members = parse_text_members(header, cells)?;
-    let patterns = HashMap::<_, _>::from_iter(text_members.iter().filter_map(|entry| parse_pattern_entry(entry)));
+    let [patterns, number_patterns] = ['=', '>'].map(|separator| {
+        HashMap::<_, _>::from_iter(text_members.iter().filter_map(|entry| parse_pattern_entry(entry, separator)))
+    });
     for (index, (name, cell)) in
         header.iter().zip(cells).enumerate().filter(|(_, (name, _))| !is_text_column(name, options))
     {
@@ -297,17 +299,19 @@ fn check_export_row(
             let is_listed_boolean = is_spreadsheet_boolean(cell) && text_members.contains(&*parse_column_name(name));
             is_listed_boolean || text_members.contains(&format_spelling_entry(name, cell))
         };
-        let is_respelled = if patterns.get(&**name).is_some_and(|pattern| has_lost_pattern(cell, pattern)) {
-            true
-        } else if may_be_rounded(cell) {
-            !text_members.contains(cell)
-        } else if index < KEY_COLUMNS.len() {
-            is_scientific_notation(cell)
-        } else if is_json(cell) && !may_have_decimal_commas {
-            is_resaved && is_scientific_notation(cell)
-        } else {
-            has_spreadsheet_spelling(cell) && (is_resaved || !is_exported_text())
-        };
+        let number_pattern = number_patterns.get(&**name).copied();
+        let is_respelled =
+            if patterns.get(&**name).is_some_and(|pattern| has_lost_pattern(cell, pattern, number_pattern)) {
+                true
+            } else if may_be_rounded(cell) {
+                !text_members.contains(cell)
+            } else if index < KEY_COLUMNS.len() {
+                is_scientific_notation(cell)
+            } else if is_json(cell) && !may_have_decimal_commas {
+                is_resaved && is_scientific_notation(cell)
+            } else {
+                has_spreadsheet_spelling(cell) && (is_resaved || !is_exported_text())
+            };
         ensure!(
             !is_respelled,
             "a spreadsheet may have changed {cell:?} in column {name:?}; have it read the export's columns as text, or \

@@ -106,11 +106,13 @@ pub fn has_spreadsheet_spelling(cell: &str) -> bool {
 }
 
 /// Returns whether `cell` is a spreadsheet's spelling of a date or a code that was exported with `pattern`.
-pub fn has_lost_pattern(cell: &str, pattern: &str) -> bool {
+/// `number_pattern` is that of the code without its zeros, if the export states it.
+pub fn has_lost_pattern(cell: &str, pattern: &str, number_pattern: Option<&str>) -> bool {
     if pattern.starts_with("####-##-##") {
         is_respelled_date(cell) || lacks_seconds(pattern, &create_pattern(cell))
     } else {
-        cell.len() < pattern.len() && cell.parse::<f64>().is_ok_and(|number| number.to_string() == cell)
+        number_pattern.map_or(cell.len() < pattern.len(), |number_pattern| create_pattern(cell) == number_pattern)
+            && cell.parse::<f64>().is_ok_and(|number| number.to_string() == cell)
     }
 }
 

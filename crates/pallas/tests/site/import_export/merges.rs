@@ -173,3 +173,28 @@ fn a_respelled_id_of_an_export_creates_no_second_record() {
     write_file(&site, "untouched.csv", "_collection,_id,count\nstock,9,2\n");
     assert_eq!(run_import(&site, "--data-dir primary untouched.csv"), [1, 0, 0]);
 }
+
+#[test]
+fn an_edited_code_of_an_export_is_imported_and_a_respelled_one_is_refused() {
+    let (site, _primary, _devices) = Site::start(7);
+    let cases = [("007", "7", "12"), ("007", "7", "112"), ("10.50", "10.5", "9.75"), ("10.0", "10", "9.8")];
+    for (index, (code, respelled, edited)) in cases.into_iter().enumerate() {
+        write_file(&site, "codes.csv", format!("id,code,name\na,{code},Amina\n"));
+        run_import(&site, &format!("--data-dir primary --collection codes{index} --text code codes.csv"));
+        let export_file = |name| {
+            site.run_command(&format!(
+                "export --data-dir primary --collection codes{index} --output {name}{index}.csv"
+            ));
+            std::fs::read_to_string(site.get_path(&format!("{name}{index}.csv"))).unwrap()
+        };
+        let export = export_file("before");
+        write_file(&site, "respelled.csv", export.replace(code, respelled));
+        write_file(&site, "edited.csv", export.replace(code, edited));
+
+        for arguments in ["--data-dir primary --update-columns", "--data-dir primary --collection new", "--dry-run"] {
+            site.assert_command_fails(&format!("import {arguments} respelled.csv"), "a spreadsheet may have changed");
+        }
+        assert_eq!(run_import(&site, "--data-dir primary --update-columns edited.csv"), [1, 0, 0]);
+        assert!(export_file("after").contains(&format!(",a,{edited},Amina")), "{code} has not become {edited}");
+    }
+}
