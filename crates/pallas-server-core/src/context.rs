@@ -51,6 +51,10 @@ pub(crate) struct Session {
     pub other_servers: Vec<(Arc<str>, Release)>,
     /// The addresses of the servers that are too old for the device to connect to.
     pub incompatible_servers: Vec<Arc<str>>,
+    /// The names of the other servers that have told the device of a fault, and its text.
+    pub faulty_servers: Vec<(Arc<str>, Arc<str>)>,
+    /// The fault of this server that the device was last told of.
+    pub reported_fault: Option<Arc<str>>,
     /// The number of reports that the device has sent on this connection.
     pub report_count: u64,
     /// The number of requests for the device's value that have timed out on this connection.
@@ -74,6 +78,8 @@ impl Session {
             standbys: Vec::new(),
             other_servers: Vec::new(),
             incompatible_servers: Vec::new(),
+            faulty_servers: Vec::new(),
+            reported_fault: None,
             report_count: 0,
             value_timeout_count: 0,
             is_key_release_requested: false,

@@ -64,6 +64,7 @@ pub enum Headline {
     KeyMissing,
     RekeyDue,
     SparesLackKey,
+    SpareFaulty,
     Rekeying { percent: u8 },
 }
 
@@ -108,7 +109,8 @@ impl Headline {
             | Self::HistoryMissing
             | Self::UnsalvagedCopy
             | Self::RekeyDue
-            | Self::SparesLackKey => Level::Warning,
+            | Self::SparesLackKey
+            | Self::SpareFaulty => Level::Warning,
             Self::NotSaving
             | Self::SiteFull
             | Self::DevicesNeeded { .. }

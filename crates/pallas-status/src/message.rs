@@ -151,6 +151,10 @@ pub enum Detail {
     RevokedKeyHolders {
         names: Vec<String>,
     },
+    SpareFault {
+        name: String,
+        cause: String,
+    },
     NotInRekeyOrder {
         names: Vec<String>,
     },

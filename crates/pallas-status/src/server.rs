@@ -331,7 +331,14 @@ fn describe_faults(status: &ServerStatus) -> Vec<Finding> {
         findings.push(finding.with_devices(&status.foreign_devices));
     }
     findings.extend(describe_refused_devices(&status.releases));
+    findings.extend(describe_spare_faults(status));
     findings
+}
+
+pub fn describe_spare_faults(status: &ServerStatus) -> Option<Finding> {
+    let faults = status.spare_faults.iter();
+    let details = faults.map(|(name, cause)| Detail::SpareFault { name: name.to_string(), cause: cause.to_string() });
+    (!status.spare_faults.is_empty()).then(|| Finding::new(Headline::SpareFaulty).with_details(details))
 }
 
 #[cfg(test)]

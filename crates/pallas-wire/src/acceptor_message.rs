@@ -228,6 +228,8 @@ pub enum AcceptorResponse {
     OtherServers(Vec<(Arc<str>, Release)>),
     /// Like [`Self::Standbys`], but with the addresses of the site's servers that are too old for a connection.
     IncompatibleServers(Vec<Arc<str>>),
+    /// From release 0.5. Like [`Self::Standbys`], but with the other servers that have reported a fault, and its text.
+    FaultyServers(Vec<(Arc<str>, Arc<str>)>),
 }
 
 impl AcceptorRequest {

@@ -65,12 +65,16 @@ struct Session {
     /// The candidate id from the probe, and the highest epoch that it has used on this connection.
     claim: Claim,
     probed_at: Option<Instant>,
+    /// The last [`ServerMessage::Fault`].
+    fault: Option<Arc<str>>,
     /// What this server was last told in [`AcceptorResponse::Standbys`].
     reported_standbys: Vec<Arc<str>>,
     /// The same for [`AcceptorResponse::OtherServers`].
     reported_servers: Vec<(Arc<str>, Release)>,
     /// The same for [`AcceptorResponse::IncompatibleServers`].
     reported_incompatible_servers: Vec<Arc<str>>,
+    /// The same for [`AcceptorResponse::FaultyServers`].
+    reported_faults: Vec<(Arc<str>, Arc<str>)>,
     deferred: DeferredRequests,
 }
 
@@ -204,9 +208,11 @@ impl Acceptor {
                 peer: server,
                 claim: Claim::default(),
                 probed_at: None,
+                fault: None,
                 reported_standbys: Vec::new(),
                 reported_servers: Vec::new(),
                 reported_incompatible_servers: Vec::new(),
+                reported_faults: Vec::new(),
                 deferred: DeferredRequests::default(),
             },
         );
@@ -290,6 +296,14 @@ impl Acceptor {
                     DeviceMessage::from_report(report, proof)
                 };
                 self.messages.push_back((connection, message));
+                Ok(None)
+            }
+            ServerMessage::Fault(fault) => {
+                session.fault = fault;
+                // A readiness check must not miss the fault until the next heartbeat.
+                self.certified_server
+                    .into_iter()
+                    .for_each(|server| self.report_faults(server.connection, server.epoch));
                 Ok(None)
             }
             ServerMessage::Abridged(request) => {
@@ -382,6 +396,7 @@ impl Acceptor {
                 });
                 self.report_other_servers(connection, claim.epoch);
                 self.report_incompatible_servers(connection, claim.epoch);
+                self.report_faults(connection, claim.epoch);
                 self.report_standbys(now, connection, claim.epoch);
                 Some(AcceptorResponse::Heartbeat)
             }

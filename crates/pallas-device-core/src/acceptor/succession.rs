@@ -5,6 +5,7 @@ use std::time::Duration;
 use pallas_codec::hash::Hash;
 use pallas_codec::signing::PublicKey;
 use pallas_wire::acceptor_message::{AcceptorResponse, DeviceReport, Probe, Refusal};
+use pallas_wire::compatibility::Release;
 use pallas_wire::epoch_certificate::{AbridgedCertificate, Claim, EpochCertificate, EpochCertificateError, Promise};
 use pallas_wire::ids::{CandidateId, ConnectionId, Epoch};
 use pallas_wire::message::{DeviceBody, DeviceMessage};
@@ -98,6 +99,19 @@ impl Acceptor {
         {
             session.reported_servers.clone_from(&servers);
             let body = DeviceBody::Acceptor(AcceptorResponse::OtherServers(servers));
+            self.messages.push_back((connection, DeviceMessage::Fenced { epoch, body }));
+        }
+    }
+
+    pub(super) fn report_faults(&mut self, connection: ConnectionId, epoch: Epoch) {
+        let others = self.iter_other_servers(connection);
+        let faults = Vec::from_iter(others.filter_map(|other| Some((other.peer.name.clone(), other.fault.clone()?))));
+        if let Some(session) = self.sessions.get_mut(&connection)
+            && session.peer.release >= Release::V0_5
+            && session.reported_faults != faults
+        {
+            session.reported_faults.clone_from(&faults);
+            let body = DeviceBody::Acceptor(AcceptorResponse::FaultyServers(faults));
             self.messages.push_back((connection, DeviceMessage::Fenced { epoch, body }));
         }
     }

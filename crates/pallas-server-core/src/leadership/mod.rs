@@ -263,6 +263,9 @@ impl Leadership {
                 context.sessions.entry(connection).and_modify(|session| session.incompatible_servers = addresses);
                 context.archive.set_outdated_servers(self.list_outdated_servers(context));
             }
+            DeviceBody::Acceptor(AcceptorResponse::FaultyServers(faults)) => {
+                context.sessions.entry(connection).and_modify(|session| session.faulty_servers = faults);
+            }
             DeviceBody::Acceptor(response) => self.handle_response(context, member, response),
             DeviceBody::Holder(HolderResponse::Padding(_)) => self.link_prober.finish_probe(context, member),
             DeviceBody::Holder(HolderResponse::Inventory { start, .. })
@@ -290,6 +293,7 @@ impl Leadership {
             | AcceptorResponse::Standbys(_)
             | AcceptorResponse::OtherServers(_)
             | AcceptorResponse::IncompatibleServers(_)
+            | AcceptorResponse::FaultyServers(_)
             | AcceptorResponse::Certified => {}
             AcceptorResponse::Heartbeat => self.roster.record_heartbeat_response(context, member),
             AcceptorResponse::Accepted(version) => self.proposer.on_accepted(context, &self.roster, member, version),

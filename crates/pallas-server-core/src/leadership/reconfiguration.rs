@@ -371,9 +371,9 @@ impl Leadership {
         &self.reconfiguration.revocations
     }
 
-    /// Lists the running servers that are recent enough for the site, but do not ask for pre-votes.
+    /// Lists the running servers that are fit for the site, but do not ask for pre-votes.
     pub fn list_idle_servers(&self, context: &Context) -> Vec<Arc<str>> {
-        let others = [self.list_standbys(context), self.list_outdated_servers(context)].concat();
+        let others = [self.list_standbys(context), self.list_unfit_servers(context)].concat();
         self.list_other_servers(context).into_keys().filter(|name| !others.contains(name)).collect()
     }
 

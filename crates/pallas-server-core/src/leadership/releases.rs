@@ -66,9 +66,19 @@ impl Leadership {
 
     /// Lists the servers that are ready to take over.
     pub fn list_standbys(&self, context: &Context) -> Vec<Arc<str>> {
-        let outdated = self.list_outdated_servers(context);
+        let unfit = self.list_unfit_servers(context);
         let names = BTreeSet::from_iter(self.iter_voter_sessions(context).flat_map(|session| &session.standbys));
-        names.into_iter().filter(|name| !outdated.contains(name)).cloned().collect()
+        names.into_iter().filter(|name| !unfit.contains(name)).cloned().collect()
+    }
+
+    /// Lists the running servers that are outdated or have a fault.
+    pub(super) fn list_unfit_servers(&self, context: &Context) -> Vec<Arc<str>> {
+        self.list_outdated_servers(context).into_iter().chain(self.list_spare_faults(context).into_keys()).collect()
+    }
+
+    /// Lists the faults that other servers have reported to voters, by the name of the server.
+    pub fn list_spare_faults(&self, context: &Context) -> BTreeMap<Arc<str>, Arc<str>> {
+        self.iter_voter_sessions(context).flat_map(|session| &session.faulty_servers).cloned().collect()
     }
 
     /// Lists the servers that voters are connected to. A release is `None` until its report has arrived.

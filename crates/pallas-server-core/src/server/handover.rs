@@ -1,14 +1,19 @@
 //! When a server gives up an epoch that no higher one has ended: its disk fails or its restore is blocked (rule S8), or a newer
 //! value turns up before its first proposal (rule F4).
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use pallas_wire::compatibility::Release;
 use pallas_wire::ids::Member;
+use pallas_wire::message::ServerMessage;
 use pallas_wire::simulation::RareState;
 use pallas_wire::status::{ServerFault, ServerState};
 use pallas_wire::time::Instant;
 
 use super::Server;
+use crate::Effect;
+use crate::context::Session;
 use crate::succession::election::Election;
 
 /// Two servers whose restores are both blocked take turns, at intervals that double up to 16 minutes.
@@ -47,6 +52,33 @@ impl Server {
             None => challenges.blocked_epoch_count += u32::from(std::mem::take(&mut challenges.is_blocked)),
         }
         self.discovery.challenges_blocked_server = now >= challenges.next_allowed_at || self.recovery_order.is_some();
+    }
+
+    pub(super) fn find_fault(&self) -> Option<ServerFault> {
+        self.fault.clone().or_else(|| self.standby.prefetcher.get_persistent_error().map(ServerFault::Disk))
+    }
+
+    /// Tells the voters of a fault of this server's disk, and of its end. The serving server learns of it from them.
+    pub(super) fn report_fault(&mut self) {
+        let fault = self.find_fault().filter(|fault| matches!(fault, ServerFault::Disk(_)));
+        let fault = fault.map(|fault| Arc::from(fault.to_string()));
+        let mut connections = Vec::new();
+        for (&connection, session) in &mut self.context.sessions {
+            let is_voter = |session: &Session| {
+                let membership = self.discovery.membership.as_ref();
+                session.member().zip(membership).is_some_and(|(member, membership)| membership.is_voter(&member))
+            };
+            if session.reported_fault != fault
+                && session.peer.release >= Release::V0_5
+                && (session.reported_fault.is_some() || is_voter(session))
+            {
+                session.reported_fault.clone_from(&fault);
+                connections.push(connection);
+            }
+        }
+        for connection in connections {
+            self.context.emit_effect(Effect::Send { connection, message: ServerMessage::Fault(fault.clone()) });
+        }
     }
 
     /// Has a fault while all connected devices are in earlier branches than the server's disk, and `is_refused` shows

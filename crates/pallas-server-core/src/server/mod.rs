@@ -119,6 +119,7 @@ impl Server {
             self.resume_reports();
             self.propose_rekey_orders();
             self.record_own_keys();
+            self.report_fault();
         }
         if self.context.archive.next_deadline().is_some_and(|deadline| deadline <= now) {
             self.context.archive.on_timer(now, &mut self.context.presence, &mut self.context.link);

@@ -10,7 +10,7 @@ use pallas_wire::ids::Member;
 use pallas_wire::register::branch::Branch;
 use pallas_wire::register::{LossReport, VoterSet};
 use pallas_wire::status::{
-    BranchStatus, ForcedRecoveryStatus, NeededDevices, ReleaseStatus, ServerFault, ServerState, ServerStatus,
+    BranchStatus, ForcedRecoveryStatus, NeededDevices, ReleaseStatus, ServerState, ServerStatus,
 };
 use pallas_wire::stripe::HolderId;
 use pallas_wire::time::Instant;
@@ -151,7 +151,7 @@ impl Server {
             state: self.get_state(),
             epoch: self.discovery.epochs.certified.into(),
             connected_device_count: connected.len(),
-            fault: self.fault.clone().or_else(|| self.standby.prefetcher.get_persistent_error().map(ServerFault::Disk)),
+            fault: self.find_fault(),
             foreign_devices: foreign_sessions.map(|session| session.peer.name.clone()).collect(),
             archive: self.context.archive.get_status(now, &self.context.presence),
             prefetch: self.leadership.is_none().then(|| self.standby.prefetcher.get_status(now)),
@@ -193,6 +193,7 @@ impl Server {
             status.archive.restore.iter_mut().for_each(|restore| leadership.add_tail_progress(now, restore));
             status.archive.space = status.archive.space.or_else(|| leadership.find_copy_shortage(&self.context));
             status.standbys = leadership.list_standbys(&self.context);
+            status.spare_faults = leadership.list_spare_faults(&self.context);
             status.backlog = leadership.get_backlog();
             status.write_stall_seconds = leadership.find_write_stall(now).map(|stall| stall.as_secs());
         }

@@ -46,9 +46,11 @@ pub enum ServerMessage {
     },
     /// A standby's [`HolderRequest::Read`]. It carries no epoch and changes nothing (rule S9).
     Prefetch(HolderRequest),
-    /// From release 0.5, as is the next.
+    /// From release 0.5, as are the following.
     Abridged(AbridgedRequest),
     RevocationList(ListMessage),
+    /// Why the sender cannot take over, or `None` once it can again. The device tells the serving server.
+    Fault(Option<Arc<str>>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -90,7 +92,7 @@ pub enum DeviceBody {
 impl ServerMessage {
     pub fn priority(&self) -> Priority {
         match self {
-            Self::Probe(_) | Self::Abridged(_) | Self::RevocationList(_) => Priority::Control,
+            Self::Probe(_) | Self::Abridged(_) | Self::RevocationList(_) | Self::Fault(_) => Priority::Control,
             Self::Prefetch(_) => Priority::Bulk,
             Self::Fenced { body: ServerBody::Acceptor(request), .. } => request.priority(),
             Self::Fenced { body: ServerBody::Holder(request), .. } => request.priority(),

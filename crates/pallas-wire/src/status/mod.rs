@@ -41,6 +41,9 @@ pub struct ServerStatus {
     pub ensemble: Vec<MemberStatus>,
     /// The names of the servers that are ready to take over.
     pub standbys: Vec<Arc<str>>,
+    /// The text of the fault of each running spare that has one, by its name.
+    #[serde(default)]
+    pub spare_faults: BTreeMap<Arc<str>, Arc<str>>,
     /// Present if offered writes have waited for 10 s or more, in which none was saved.
     pub write_stall_seconds: Option<u64>,
     /// `None` once the server has caught up with the connected devices.

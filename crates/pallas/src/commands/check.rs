@@ -12,7 +12,7 @@ use pallas_server_core::archive::status::{
 };
 use pallas_status::finding::{Detail, Finding};
 use pallas_status::keys::describe_key_problems;
-use pallas_status::server::describe_remaining_copy;
+use pallas_status::server::{describe_remaining_copy, describe_spare_faults};
 use serde::Serialize;
 
 /// The exit codes that Nagios-style monitoring expects.
@@ -46,6 +46,8 @@ struct CheckReport {
     full_copy_reason: Option<String>,
     /// A rekey that is due, and the spares that cannot open the current key.
     key_problems: Vec<Finding>,
+    /// The running spares whose disks fail.
+    spare_faults: Option<Finding>,
 }
 
 impl CheckArguments {
@@ -53,9 +55,12 @@ impl CheckArguments {
         let fetch_report = |server: &mut AdminClient| {
             let mut readiness = server.check_readiness()?;
             let status = server.get_status()?;
+            let spare_faults = describe_spare_faults(&status);
             let (refused_devices, key_problems) =
                 (status.releases.refused_devices, describe_key_problems(&status.keys));
-            if readiness.verdict == Verdict::Ready && !(refused_devices.is_empty() && key_problems.is_empty()) {
+            if readiness.verdict == Verdict::Ready
+                && !(refused_devices.is_empty() && key_problems.is_empty() && spare_faults.is_none())
+            {
                 readiness.verdict = Verdict::AtRisk;
             }
             Ok(CheckReport {
@@ -66,6 +71,7 @@ impl CheckArguments {
                 deferred_attachments: status.archive.deferred_attachments,
                 refused_devices,
                 key_problems,
+                spare_faults,
             })
         };
         self.run_request(fetch_report, print_readiness, |report| match report.readiness.verdict {
@@ -102,7 +108,8 @@ impl CheckArguments {
 }
 
 fn print_readiness(check: &CheckReport) {
-    let CheckReport { readiness: report, deferred_attachments, refused_devices, key_problems, .. } = check;
+    let CheckReport { readiness: report, deferred_attachments, refused_devices, key_problems, spare_faults, .. } =
+        check;
     println!(
         "{}\n",
         match report.verdict {
@@ -115,6 +122,8 @@ fn print_readiness(check: &CheckReport) {
                 "At risk: some devices are too old to save their writes.",
             Verdict::AtRisk if report.advice.is_empty() && !key_problems.is_empty() =>
                 "At risk: the site's data key needs the attention of headquarters.",
+            Verdict::AtRisk if report.advice.is_empty() && spare_faults.is_some() =>
+                "At risk: a running spare cannot use its disk.",
             Verdict::AtRisk => "At risk: a spare could rebuild this site now, but the margin is too small.",
             Verdict::Blocked => "Blocked: a spare would have to wait for absent or sleeping devices.",
         }
@@ -150,7 +159,10 @@ fn print_readiness(check: &CheckReport) {
     if !refused_devices.is_empty() {
         println!("\nUpgrade these devices, which are too old to take part: {}.", refused_devices.join(", "));
     }
-    key_problems.iter().for_each(|finding| println!("\n{} {}", finding.headline, finding.details.join(" ")));
+    key_problems
+        .iter()
+        .chain(spare_faults)
+        .for_each(|finding| println!("\n{} {}", finding.headline, finding.details.join(" ")));
     if let Some(deferred) = deferred_attachments {
         println!("\nKeep all devices on: the server's copy is incomplete. {}", describe_remaining_copy(deferred));
     }

@@ -1,6 +1,4 @@
-"""Expected: the server lists no standby whose disk cannot hold the history, and `check` names it.
-Actual: only that standby's own status has the fault.
-"""
+"""Expected: the server lists no standby whose disk cannot hold the history, and `check` names it."""
 
 import os
 import random
@@ -25,6 +23,7 @@ with Site(FAST_SEAL) as site:
         standby.start()
         wait_until(lambda: get_state(standby) == "standby", "the spare is a standby")
         wait_until(lambda: standby.get_status()["fault"] is not None, "the standby has a fault")
+        wait_until(lambda: "reserve" in primary.get_status()["spare_faults"], "the server knows of the fault")
         result = site.capture_command("check", "--data-dir", primary.data_directory)
         check_equal("standbys", [], primary.get_status()["standbys"])
         check_equal("the check names the standby", True, "reserve" in result.stdout)
