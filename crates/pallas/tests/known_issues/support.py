@@ -253,3 +253,15 @@ class Site(LocalSite):
             error = self.force_recovery(server, timeout=35)
         state = get_state(server)
         return state if state == "serving" else f"{state}; {error}"
+
+    def continue_from_backup(self, backup: Path, *server_options: str) -> tuple[Node, Node]:
+        """Recover a spare from `backup` on 7 new devices. Return the spare and one of them.
+
+        The spare's command ends with `backup`, so that a test can replace the seed.
+        """
+        spare = self.create_server("spare")
+        spare.command += [*server_options, "--seed-dir", str(backup)]
+        spare.start()
+        device, *_ = self.start_devices(7, "new")
+        require_equal("state of the spare", "serving", self.recover_server(spare))
+        return spare, device

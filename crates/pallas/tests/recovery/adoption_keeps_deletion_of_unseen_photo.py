@@ -16,11 +16,7 @@ with Site() as site:
     require_equal("conflicts of the branch", RECORD_IDS, list_conflict_ids(author))
     kill_nodes(*site.nodes)
 
-    spare = site.create_server("spare")
-    spare.command += ["--seed-dir", str(site.root / "backup")]
-    spare.start()
-    reader, *_ = site.start_devices(7, "new")
-    require_equal("state of the spare", "serving", site.recover_server(spare))
+    spare, reader = site.continue_from_backup(site.root / "backup")
     start_nodes(*others)
     require_equal("conflicts of the salvage", RECORD_IDS, poll_value(lambda: list_conflict_ids(reader), RECORD_IDS, 90))
 

@@ -49,11 +49,7 @@ def run_recovery(is_tail_first: bool) -> None:
         site.run_command("backup", "--data-dir", primary.data_directory, "--output", site.root / "newer")
         kill_nodes(*site.nodes)
 
-        spare = site.create_server("spare")
-        spare.command += ["--seed-dir", str(site.root / "backup")]
-        spare.start()
-        reader, *_ = site.start_devices(7, "new")
-        require_equal("state of the spare", "serving", site.recover_server(spare))
+        spare, reader = site.continue_from_backup(site.root / "backup")
         if is_tail_first:
             damaged = shutil.copytree(site.root / "newer", site.root / "damaged")
             max((damaged / "stripes").iterdir(), key=lambda path: path.stat().st_size).unlink()

@@ -4,7 +4,7 @@ import time
 from pathlib import Path
 
 from local_site import Node
-from support import FAST_SEAL, Site, check_equal, kill_nodes, poll_value, require_equal
+from support import FAST_SEAL, Site, check_equal, kill_nodes, poll_value
 
 
 def delete_middle_stripe(site: Site, server: Node, backup_directory: Path) -> None:
@@ -31,11 +31,7 @@ with Site(FAST_SEAL) as site:
     kill_nodes(*site.nodes)
     delete_middle_stripe(site, primary, site.root / "last")
 
-    spare = site.create_server("spare")
-    spare.command += ["--seed-dir", str(site.root / "first")]
-    spare.start()
-    reader, *_ = site.start_devices(7, "new")
-    require_equal("state of the spare", "serving", site.recover_server(spare))
+    spare, reader = site.continue_from_backup(site.root / "first")
     spare.kill()
     spare.command[-1] = str(site.root / "last")
     spare.start()

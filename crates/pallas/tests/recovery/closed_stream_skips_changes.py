@@ -41,11 +41,7 @@ with Site(FAST_SEAL) as site:
     old_cursors = [old_event["id"], json.loads(old_event["data"])["cursor"], list_notes(reader)["cursor"]]
     kill_nodes(*site.nodes)
 
-    spare = site.create_server("spare")
-    spare.command += ["--seed-dir", str(site.root / "backup")]
-    spare.start()
-    doctor, *_ = site.start_devices(7, "new")
-    require_equal("state of the spare", "serving", site.recover_server(spare))
+    spare, doctor = site.continue_from_backup(site.root / "backup")
     doctor.save_write("PUT", "notes/ward-2", {})
     for index in range(40):
         doctor.save_write("PUT", f"patients/new-{index}", {})

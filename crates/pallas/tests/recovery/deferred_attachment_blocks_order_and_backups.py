@@ -3,7 +3,7 @@
 import random
 
 from local_site import wait_until
-from support import FAST_SEAL, Site, check_equal, check_within, flip_bit, get_last_line, kill_nodes, require_equal
+from support import FAST_SEAL, Site, check_equal, check_within, flip_bit, get_last_line, kill_nodes
 
 with Site(FAST_SEAL) as site:
     primary, (author, *_) = site.start_primary_and_devices(7)
@@ -15,11 +15,7 @@ with Site(FAST_SEAL) as site:
     kill_nodes(*site.nodes)
     flip_bit(max((site.root / "seed" / "stripes").iterdir(), key=lambda path: path.stat().st_size), 5000)
 
-    spare = site.create_server("spare")
-    spare.command += ["--seed-dir", str(site.root / "seed"), "--defer-attachments"]
-    spare.start()
-    writer, *_ = site.start_devices(7, "new")
-    require_equal("state of the spare", "serving", site.recover_server(spare))
+    spare, writer = site.continue_from_backup(site.root / "seed", "--defer-attachments")
     request, order, server = site.root / "request", site.root / "order", ["--data-dir", str(spare.data_directory)]
     wait_until(
         lambda: site.capture_command("restore", "request", *server, "--output", request).returncode == 0,

@@ -50,11 +50,7 @@ with Site() as site:
     kill_nodes(*site.nodes)
     flip_bit(max((backup / "stripes").iterdir(), key=lambda path: path.stat().st_size), 100)
 
-    spare = site.create_server("spare")
-    spare.command += ["--seed-dir", str(backup)]
-    spare.start()
-    reader, *_ = site.start_devices(7, "new")
-    require_equal("state of the spare", "serving", site.recover_server(spare))
+    spare, reader = site.continue_from_backup(backup)
     require_equal("stock without the stripe", None, reader.read_confirmed("stock/gauze"))
     require_equal("patient without the stripe", {"name": "Ben"}, reader.read_confirmed("patients/p-1"))
     if IS_RECOUNTED:

@@ -33,11 +33,7 @@ with Site(FAST_SEAL) as site:
     kill_nodes(*site.nodes)
     flip_bit(max((backup / "stripes").iterdir(), key=lambda path: path.stat().st_size), 100)
 
-    spare = site.create_server("spare")
-    spare.command += ["--seed-dir", str(backup)]
-    spare.start()
-    reader, *_ = site.start_devices(7, "new")
-    require_equal("state of the spare", "serving", site.recover_server(spare))
+    spare, reader = site.continue_from_backup(backup)
     require_equal("stock without the stripe", {"count": 100}, reader.read_confirmed("stock/gauze"))
     refusal = site.capture_command("import", "--data-dir", spare.data_directory, history_path)
     require_equal(

@@ -15,11 +15,7 @@ with Site() as site:
     author.save_write("PUT", "notes/last", {"number": 1})
     kill_nodes(*site.nodes)
 
-    spare = site.create_server("spare")
-    spare.command += ["--seed-dir", str(site.root / "backup")]
-    spare.start()
-    reader, *_ = site.start_devices(7, "new")
-    require_equal("state of the spare", "serving", site.recover_server(spare))
+    spare, reader = site.continue_from_backup(site.root / "backup")
     for path in (history_path, *record_paths):
         refusal = site.capture_command("import", "--data-dir", spare.data_directory, "--overwrite", path)
         result = (refusal.returncode, "restore close" in refusal.stderr)

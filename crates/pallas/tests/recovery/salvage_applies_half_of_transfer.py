@@ -35,11 +35,7 @@ with Site(FAST_SEAL) as site:
     primary.wait_until_sealed()
     kill_nodes(*site.nodes)
 
-    spare = site.create_server("spare")
-    spare.command += ["--seed-dir", str(site.root / "backup")]
-    spare.start()
-    device, *_ = site.start_devices(7, "new")
-    require_equal("state of the spare", "serving", site.recover_server(spare))
+    spare, device = site.continue_from_backup(site.root / "backup")
     require_equal("outcome of the repetition", "applied", transfer_stock(device, "repeated", "second"))
     device.save_write("PUT", "transfers/edited", {"count": 5})
     device.save_write("POST", "edited/store/increment", {"count": -1})

@@ -33,11 +33,7 @@ with Site(FAST_SEAL) as site:
     last_write_id = author.enqueue_write("PUT", "notes/outbox", {})
     author.kill()
 
-    spare = site.create_server("spare")
-    spare.command += ["--seed-dir", str(site.root / "backup")]
-    spare.start()
-    doctor, *_ = site.start_devices(7, "new")
-    require_equal("state of the spare", "serving", site.recover_server(spare))
+    spare, doctor = site.continue_from_backup(site.root / "backup")
     author.start()
     author.wait_until_saved(last_write_id)
     spare.kill()

@@ -51,11 +51,7 @@ with Site(FAST_SEAL) as site:
     kill_nodes(*site.nodes)
     flip_bit(max((backup / "stripes").iterdir(), key=lambda path: path.stat().st_size), 100)
 
-    spare = site.create_server("spare")
-    spare.command += ["--seed-dir", str(backup)]
-    spare.start()
-    reader, *_ = site.start_devices(7, "new")
-    require_equal("state of the spare", "serving", site.recover_server(spare))
+    spare, reader = site.continue_from_backup(backup)
     require_equal("markers without the stripe", 0, count_markers(reader))
     if IS_PHONE_FIRST:
         phone.start().wait_until_saved(write_id)

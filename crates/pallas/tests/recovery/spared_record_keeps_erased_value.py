@@ -27,11 +27,7 @@ with Site(FAST_SEAL) as site:
     last_write_id = author.enqueue_write("PUT", "notes/outbox", {})
     author.kill()
 
-    spare = site.create_server("spare")
-    spare.command += ["--seed-dir", str(site.root / "backup")]
-    spare.start()
-    doctor, *_ = site.start_devices(7, "new")
-    require_equal("state of the spare", "serving", site.recover_server(spare))
+    spare, doctor = site.continue_from_backup(site.root / "backup")
     for record_id in ("no-outbox-write", *RECORD_IDS):
         doctor.save_write("PATCH", f"patients/{record_id}", {"ward": 2})
     author.start()

@@ -32,11 +32,7 @@ with Site(FAST_SEAL) as site:
     author.kill()
 
     site.binary = new_program
-    spare = site.create_server("spare")
-    spare.command += ["--seed-dir", str(site.root / "backup")]
-    spare.start()
-    doctor, *_ = site.start_devices(7, "new")
-    require_equal("state of the spare", "serving", site.recover_server(spare))
+    spare, doctor = site.continue_from_backup(site.root / "backup")
     upgrade_nodes(new_program, author)
     author.wait_until_saved(last_write_id)
     spare.kill()
