@@ -22,7 +22,7 @@ use crate::discovery::subnet::list_subnets;
 use crate::discovery_packet::{Packet, PacketKind};
 use crate::incompatible_servers::IncompatibleServers;
 use crate::transport::dial_slots::{DialFields, HandshakeGate};
-use crate::transport::{ConnectionTable, quic};
+use crate::transport::{BEACON_TIMEOUT, ConnectionTable, quic};
 use crate::{
     BEACON_PORT, Credential, DEFAULT_SERVER_PORT, Endpoint, Event, NetworkError, PROTOCOL_VERSIONS, PeerOptions,
     Refusal,
@@ -166,6 +166,7 @@ pub fn start_device_on_socket(
         last_beacon: None,
         discovery: discovery.clone(),
         silent_address: None,
+        beacon_deadline: None,
         rebind_time: Instant::now(),
         wake_time: Instant::now(),
         next_broadcast_time: Instant::now(),
@@ -216,6 +217,8 @@ struct Dialer {
     last_beacon: Option<(SocketAddr, Packet, Instant)>,
     /// The address of a voter's silent connection, which the next beacon from there makes it test.
     silent_address: Option<SocketAddr>,
+    /// When the unicast beacons of the certified server count as ended.
+    beacon_deadline: Option<Instant>,
     client_config: quinn::ClientConfig,
     table: Arc<ConnectionTable>,
     probe: Packet,
@@ -248,6 +251,7 @@ impl Dialer {
                 () = tokio::time::sleep_until(silence_check_time), if self.mode == DiscoveryMode::Voter => {
                     silence_check_time = self.probe_if_silent();
                 }
+                Some(()) = OptionFuture::from(self.beacon_deadline.map(tokio::time::sleep_until)) => self.probe_other_servers(),
                 Some(reply) = self.bound.packets.recv() => match reply.local_ip {
                     Some(IpAddr::V4(Ipv4Addr::BROADCAST)) => self.handle_broadcast(reply.source, &reply.packet),
                     _ => self.handle_reply(reply.source, &reply.packet),
@@ -270,6 +274,21 @@ impl Dialer {
                 Instant::now() + SILENT_VOTER_PROBE_INTERVAL
             }
         }
+    }
+
+    /// The keep-alive starts a search if the certified server has died. A probe of it would renew `beacon_deadline`.
+    fn probe_other_servers(&mut self) {
+        self.beacon_deadline = None;
+        if let Some(certified) = self.find_certified_address().filter(|_| self.mode == DiscoveryMode::Settled) {
+            self.table.send_keep_alives(|peer| canonicalize_address(peer) == certified);
+            let addresses = self.list_known_addresses().into_iter();
+            addresses.filter(|&address| address != certified).for_each(|address| self.send_probe(address));
+        }
+    }
+
+    fn list_known_addresses(&self) -> BTreeSet<SocketAddr> {
+        let recent_addresses = self.connected_addresses.0.iter().chain(&self.resolved_addresses.0);
+        self.options.probe_addresses.iter().chain(recent_addresses).copied().collect()
     }
 
     fn handle_network_change(&mut self) {
@@ -333,17 +352,15 @@ impl Dialer {
         if self.options.multicast && (is_failing || Instant::now() >= self.next_broadcast_time) {
             self.broadcast_probe();
         }
-        let recent_addresses = self.connected_addresses.0.iter().chain(&self.resolved_addresses.0);
-        let addresses: BTreeSet<_> = self.options.probe_addresses.iter().chain(recent_addresses).collect();
         // The heartbeats of a voter's server show more than its reply would.
         let has_heartbeats = self.mode == DiscoveryMode::Voter
             && self.table.get_last_certified_contact().is_some_and(|(_, time)| time.elapsed() < SILENCE_TIMEOUT);
         let live_address = self.find_certified_address().filter(|_| has_heartbeats);
         // A server that is being dialled is found, and a whole site's probes would compete with the handshakes.
-        addresses
+        self.list_known_addresses()
             .into_iter()
-            .filter(|&address| !self.grants.contains_key(address) && Some(*address) != live_address)
-            .for_each(|&address| self.send_probe(address));
+            .filter(|address| !self.grants.contains_key(address) && Some(*address) != live_address)
+            .for_each(|address| self.send_probe(address));
         self.schedule_probes();
     }
 
@@ -385,6 +402,10 @@ impl Dialer {
         }
         if packet.site_id != self.probe.site_id {
             self.table.record_refusal(source, Refusal::OtherSite);
+        }
+        let is_certified = self.find_certified_address() == Some(canonicalize_address(source));
+        if packet.kind == PacketKind::Beacon && is_certified && self.mode == DiscoveryMode::Settled {
+            self.beacon_deadline = Some(Instant::now() + BEACON_TIMEOUT);
         }
         // Probes are already spread over about the shortest dial window.
         self.handle_beacon(source, packet, self.draw_dial_delay().saturating_sub(LinkAdvice::MIN_DIAL_WINDOW));

@@ -63,7 +63,7 @@ pub fn start_server_on_socket(
         let broadcast_received = Notify::new();
         tokio::join!(
             listener.accept_connections(),
-            announcer::send_beacons(&socket, &beacon, &options),
+            announcer::send_beacons(&socket, &beacon, &options, &listener.table),
             announcer::answer_probes(&socket, &beacon, packets, &listener.table, &broadcast_received),
             announcer::sweep_subnets(address.port(), &beacon, &options, &listener.table, &broadcast_received),
             announce_server,

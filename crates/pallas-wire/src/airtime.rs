@@ -158,9 +158,22 @@ pub struct LinkLoad {
 pub struct Frame {
     pub period: Duration,
     pub window: Duration,
+    /// The last part of `window`, which only slow devices use. With 0, they share it with the others.
+    pub slow_window: Duration,
 }
 
 impl Frame {
+    /// Returns the part of the window that a device uses, counted from its start.
+    pub fn get_device_window(self, is_slow: bool) -> std::ops::Range<Duration> {
+        let boundary = self.window - self.slow_window;
+        match is_slow {
+            false => Duration::ZERO..boundary,
+            // Their radios repeat a packet for longer.
+            true if self.slow_window.is_zero() => Duration::ZERO..self.window * 3 / 4,
+            true => boundary..self.window,
+        }
+    }
+
     /// Returns the start of the last window that does not start after `time`.
     pub fn find_window_start(self, time: Instant) -> Instant {
         Instant(self.period * (time.0.as_nanos() / self.period.as_nanos()) as u32)
@@ -185,6 +198,8 @@ pub struct GatePolicy {
 pub struct LinkPlan {
     /// Whether replies are likely to queue, so that devices should not take them for lost.
     pub is_congested: bool,
+    /// Whether the server holds no epoch, so that no device depends on it.
+    pub is_standby: bool,
     pub policy: GatePolicy,
     /// For each cell, the mean time between two requests of a device. Those that wait leave together.
     pub paces: Vec<(CellId, Duration)>,

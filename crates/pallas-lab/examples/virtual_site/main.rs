@@ -25,17 +25,17 @@ use clap::Parser;
 use pallas_lab::emulator::BitRate;
 use tokio::time::{Instant, sleep, timeout};
 
+use self::load::generate_changes;
 use self::network::{SharedNetwork, run_in_virtual_time};
 use self::report::{RebuildTimes, ServiceReport, print_timeline};
 use self::site::Site;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
-/// The time between the start of the load and the first measurement.
-const WARM_UP_DURATION: Duration = Duration::from_secs(15);
 /// How long the requests of the last period have for their answers.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(15);
 
 #[derive(Clone, Parser)]
+#[command(args_override_self = true)]
 struct Options {
     /// A key of the reference scenario's [link] table, such as 'rate="15Mbit"'
     #[arg(long)]
@@ -63,9 +63,15 @@ struct Options {
     /// Writes and reads a second, together, until the first period of --serve
     #[arg(long, default_value_t = 600.0)]
     load: f64,
+    /// Time between the start of the load and the first period
+    #[arg(long, default_value = "15s", value_parser = humantime::parse_duration)]
+    warm_up: Duration,
     /// Serve each of these loads for one period, in place of a rebuild
     #[arg(long, value_delimiter = ',')]
     serve: Vec<f64>,
+    /// Number of writes that each device submits at once when the first period of --serve starts
+    #[arg(long, default_value_t = 0)]
+    backlog: usize,
     #[arg(long, default_value = "20s", value_parser = humantime::parse_duration)]
     period: Duration,
     /// Time between the primary's death and the spare's start
@@ -102,6 +108,11 @@ async fn wait_until(mut condition: impl FnMut() -> bool) {
 /// Returns one report for each load of [`Options::serve`].
 async fn measure_service(site: &Site) -> Vec<ServiceReport> {
     let mut periods = Vec::new();
+    let mut changes = generate_changes(&site.options, 0);
+    for device in site.iter_devices_in_range() {
+        changes.by_ref().take(site.options.backlog).for_each(|(_, change)| device.lock().submit_write(change));
+    }
+    drop(changes);
     for &load in &site.options.serve {
         *site.requests_per_second.lock() = load;
         let (start, counters) = (Instant::now(), site.network.lock().medium.counters);
@@ -143,7 +154,7 @@ fn main() {
             let logging = log_transmissions(site.network.clone(), path);
             tokio::spawn(async { logging.await.expect("cannot write the file of --transmission-log") });
         }
-        sleep(WARM_UP_DURATION).await;
+        sleep(site.options.warm_up).await;
         if site.options.serve.is_empty() {
             println!("{}", measure_rebuild(&site).await);
         } else {

@@ -1,20 +1,29 @@
-//! A site that collapsed under an earlier link policy. Keys and timers differ in each run, so the bound is wide.
+//! Sites that collapsed under an earlier link policy. The clock is virtual, so a busy machine changes no result. Keys and
+//! timers differ in each run, so the bounds are wide.
 
 use super::*;
 
-fn parse_options(arguments: &str) -> Options {
-    let common = "virtual_site --absent-devices 0 --roaming-devices 0 --skip-drain";
-    Options::parse_from(common.split(' ').chain(arguments.split(' ')))
+fn measure_site(arguments: &str) -> Vec<ServiceReport> {
+    let common = "virtual_site --absent-devices 0 --roaming-devices 0 --history-mb 1 --link hidden_groups=3";
+    let options = Options::parse_from(common.split(' ').chain(arguments.split(' ')));
+    run_in_virtual_time(options.seed, async |network| {
+        let site = Site::start(network, options).await;
+        sleep(site.options.warm_up).await;
+        measure_service(&site).await
+    })
 }
 
 #[test]
 #[ignore = "takes half a minute of CPU time"]
 fn hidden_stations_answer_the_reference_load() {
-    let options = parse_options("--devices 300 --link hidden_groups=3 --history-mb 1 --serve 600 --period 8s");
-    let reports = run_in_virtual_time(options.seed, async |network| {
-        let site = Site::start(network, options).await;
-        sleep(WARM_UP_DURATION).await;
-        measure_service(&site).await
-    });
+    let reports = measure_site("--devices 300 --serve 600 --period 8s");
     assert!(reports[0].get_latency(0.9) < Duration::from_secs(5), "{}", reports[0]);
+}
+
+/// The site of scenarios/write-path/hidden-slow.toml.
+#[test]
+fn hidden_phones_at_1_mbit_drain_their_backlogs() {
+    let reports = measure_site("--devices 20 --slow 8:1Mbit --load 80 --serve 80,80 --period 15s --backlog 20");
+    assert!(reports[0].get_latency(0.99) < Duration::from_secs(30), "{}", reports[0]);
+    assert!(reports[1].get_latency(0.9) < Duration::from_secs(5), "{}", reports[1]);
 }

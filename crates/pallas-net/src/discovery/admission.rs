@@ -4,16 +4,17 @@
 
 use std::collections::VecDeque;
 use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::Mutex;
+use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 
 use crate::discovery_packet::{Packet, PacketKind};
 use crate::transport::dial_slots::DialFields;
 use crate::transport::shared_socket::SharedSocket;
-use crate::transport::{QueueMonitor, SlotRequest};
+use crate::transport::{LinkState, QueueMonitor, SlotRequest};
 
 /// The number of concurrent handshakes grows by a step with each that finishes in time, and shrinks with each other one.
 const MIN_WINDOW: f64 = 2.0;
@@ -40,7 +41,7 @@ const MAX_REQUEST_INTERVAL: Duration = Duration::from_millis(2500);
 type Requester = (SocketAddr, Option<IpAddr>);
 
 /// The request of a device that needs slots.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug)]
 struct SlottedDial {
     requester: Requester,
     request: SlotRequest,
@@ -48,8 +49,9 @@ struct SlottedDial {
     is_answered: bool,
 }
 
-#[derive(Default)]
-struct DialQueue {
+/// A part of the [`LinkState`], whose slots it allocates. With a mutex of its own, the two could be locked in both orders.
+#[derive(Debug, Default)]
+pub struct DialQueue {
     waiting: VecDeque<Requester>,
     /// Each with the time at which its grant expires, oldest first.
     granted: VecDeque<(SocketAddr, Instant)>,
@@ -61,6 +63,10 @@ struct DialQueue {
 }
 
 impl DialQueue {
+    pub fn count_waiting_devices(&self) -> usize {
+        self.waiting.len() + self.slotted.len()
+    }
+
     /// The election waits for voters, so they go first.
     fn add_request(&mut self, requester: Requester, is_voter: bool) {
         if self.waiting.len() < MAX_WAITING_DEVICES && !self.waiting.contains(&requester) {
@@ -91,60 +97,62 @@ impl DialQueue {
             self.slotted.insert(if is_voter { 0 } else { self.slotted.len() }, dial);
         }
     }
+}
 
-    fn answer_slotted_requests(&mut self, now: Instant, socket: &SharedSocket) -> Vec<(Requester, Option<DialFields>)> {
-        let (has_slots, cell_count) = {
-            let link_state = socket.link_state.lock();
-            (link_state.policy.defers_replies, link_state.count_cells().max(1) as u32)
+fn answer_slotted_requests(link_state: &mut LinkState, now: Instant) -> Vec<(Requester, Option<DialFields>)> {
+    let (has_slots, cell_count) = (link_state.policy.defers_replies, link_state.count_cells().max(1) as u32);
+    link_state.dials.slow_grants.retain(|&(_, expires_at, _)| expires_at > now);
+    let mut answers = Vec::new();
+    while let Some(&SlottedDial { requester, request, arrival_time, .. }) = link_state.dials.slotted.front() {
+        let airtime: Duration = link_state.dials.slow_grants.iter().map(|&(.., airtime)| airtime).sum();
+        // Until a pull starts, slow devices follow the fast ones, a few at a time.
+        let fields = if has_slots {
+            let Some(fields) = DialFields::allocate_slots(link_state, request, arrival_time) else { break };
+            Some(fields)
+        } else if link_state.dials.waiting.is_empty() && airtime < MAX_SLOW_FLIGHT_AIRTIME * cell_count {
+            link_state.dials.slow_grants.push((requester.0, now + GRANT_LIFETIME, request.get_airtime()));
+            None
+        } else {
+            break;
         };
-        self.slow_grants.retain(|&(_, expires_at, _)| expires_at > now);
-        let mut answers = Vec::new();
-        while let Some(&SlottedDial { requester, request, arrival_time, .. }) = self.slotted.front() {
-            let airtime: Duration = self.slow_grants.iter().map(|&(.., airtime)| airtime).sum();
-            // Until a pull starts, slow devices follow the fast ones, a few at a time.
-            let fields = if has_slots {
-                let Some(fields) = DialFields::allocate_slots(socket, request, arrival_time) else { break };
-                Some(fields)
-            } else if self.waiting.is_empty() && airtime < MAX_SLOW_FLIGHT_AIRTIME * cell_count {
-                self.slow_grants.push((requester.0, now + GRANT_LIFETIME, request.get_airtime()));
-                None
-            } else {
-                break;
-            };
-            self.slotted.pop_front();
-            answers.push((requester, fields));
-        }
-        for dial in self.slotted.iter_mut().filter(|dial| !dial.is_answered) {
-            dial.is_answered = true;
-            answers.push((dial.requester, Some(DialFields::create_queued(socket, dial.request, dial.arrival_time))));
-        }
-        answers
+        link_state.dials.slotted.pop_front();
+        answers.push((requester, fields));
     }
+    for index in 0..link_state.dials.slotted.len() {
+        let SlottedDial { requester, request, arrival_time, is_answered } = link_state.dials.slotted[index];
+        if !is_answered {
+            link_state.dials.slotted[index].is_answered = true;
+            answers.push((requester, Some(DialFields::create_queued(link_state, request, arrival_time))));
+        }
+    }
+    answers
 }
 
 /// The server's side.
-#[derive(Default)]
 pub struct Admission {
-    queue: Mutex<DialQueue>,
+    link_state: Arc<Mutex<LinkState>>,
     queue_changed: Notify,
 }
 
 impl Admission {
+    pub fn new(link_state: Arc<Mutex<LinkState>>) -> Self {
+        Self { link_state, queue_changed: Notify::new() }
+    }
+
+    fn lock_queue(&self) -> MappedMutexGuard<'_, DialQueue> {
+        MutexGuard::map(self.link_state.lock(), |link_state| &mut link_state.dials)
+    }
+
     pub fn add_request(&self, requester: Requester, is_voter: bool, slot: Option<SlotRequest>) {
         match slot {
-            Some(request) => self.queue.lock().add_slotted_request(Instant::now(), requester, request, is_voter),
-            None => self.queue.lock().add_request(requester, is_voter),
+            Some(request) => self.lock_queue().add_slotted_request(Instant::now(), requester, request, is_voter),
+            None => self.lock_queue().add_request(requester, is_voter),
         }
         self.queue_changed.notify_one();
     }
 
-    pub fn count_waiting_devices(&self) -> usize {
-        let queue = self.queue.lock();
-        queue.waiting.len() + queue.slotted.len()
-    }
-
     pub fn finish_handshake(&self, address: SocketAddr) {
-        let mut queue = self.queue.lock();
+        let mut queue = self.lock_queue();
         queue.slow_grants.retain(|&(other, ..)| other != address);
         if let Some(index) = queue.granted.iter().position(|&(other, _)| other == address) {
             queue.granted.remove(index);
@@ -160,7 +168,7 @@ impl Admission {
             }
         };
         let is_drained = tokio::time::timeout(GRANT_LIFETIME, wait_until_drained).await.is_ok();
-        let grants = std::iter::from_fn(|| self.queue.lock().poll_grant(Instant::now()));
+        let grants = std::iter::from_fn(|| self.lock_queue().poll_grant(Instant::now()));
         grants.take(if is_drained { MAX_WINDOW } else { MIN_WINDOW } as usize).collect()
     }
 
@@ -170,11 +178,11 @@ impl Admission {
             for (address, local_ip) in self.wait_for_grants(monitor).await {
                 socket.send_packet(&grant, address, local_ip);
             }
-            let answers = self.queue.lock().answer_slotted_requests(Instant::now(), socket);
+            let answers = answer_slotted_requests(&mut self.link_state.lock(), Instant::now());
             for ((address, local_ip), dial_fields) in answers {
                 socket.send_packet(&Packet { dial_fields, ..grant.clone() }, address, local_ip);
             }
-            let deadline = self.queue.lock().get_deadline(Instant::now());
+            let deadline = self.lock_queue().get_deadline(Instant::now());
             match deadline {
                 Some(deadline) => _ = tokio::time::timeout_at(deadline, self.queue_changed.notified()).await,
                 None => self.queue_changed.notified().await,
@@ -223,8 +231,8 @@ mod tests {
 
     #[tokio::test]
     async fn the_minimum_window_is_granted_although_the_queue_never_drains() {
-        let (admission, monitor) = (Admission::default(), QueueMonitor::default());
-        admission.queue.lock().extra_window = 10.0;
+        let (admission, monitor) = (Admission::new(Arc::default()), QueueMonitor::default());
+        admission.lock_queue().extra_window = 10.0;
         for port in 1..=5 {
             monitor.record_delay(Instant::now(), port.into(), Duration::from_hours(1));
             admission.add_request((([127, 0, 0, 1], port).into(), None), false, None);
@@ -235,11 +243,11 @@ mod tests {
 
     #[test]
     fn voters_go_first_and_the_window_follows_finished_and_expired_handshakes() {
-        let (admission, now) = (Admission::default(), Instant::now());
+        let (admission, now) = (Admission::new(Arc::default()), Instant::now());
         let create_address = |port| SocketAddr::from(([127, 0, 0, 1], port));
         let list_granted_ports = |now| {
             Vec::from_iter(
-                std::iter::from_fn(|| admission.queue.lock().poll_grant(now)).map(|(address, _)| address.port()),
+                std::iter::from_fn(|| admission.lock_queue().poll_grant(now)).map(|(address, _)| address.port()),
             )
         };
         (1..=14).chain([2]).for_each(|port| admission.add_request((create_address(port), None), port == 14, None));

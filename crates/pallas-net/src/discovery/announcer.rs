@@ -15,6 +15,8 @@ use crate::transport::shared_socket::{ReceivedPacket, SharedSocket};
 /// The interval doubles from this value, so that the loss of a first beacon costs little time.
 const FIRST_BEACON_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_BEACON_INTERVAL: Duration = Duration::from_secs(1);
+/// On a larger site, a beacon for each device would take over 2% of the link.
+const MAX_UNICAST_BEACON_COUNT: usize = 64;
 /// Exceeds the keep-alive interval, after which an idle device finds out by itself that its connection is gone.
 const RECALL_DURATION: Duration = Duration::from_secs(80);
 const RECALL_INTERVAL: Duration = Duration::from_millis(700);
@@ -45,13 +47,27 @@ pub struct ServerNetworkOptions {
     pub beacon_targets: Vec<SocketAddr>,
 }
 
-pub async fn send_beacons(socket: &SharedSocket, beacon: &Packet, options: &ServerNetworkOptions) {
+/// A spare that cannot broadcast or sweep depends on the probes of the devices. A leader that cannot either sends its
+/// beacons to each of them, so that idle ones notice its loss from their end.
+pub async fn send_beacons(
+    socket: &SharedSocket,
+    beacon: &Packet,
+    options: &ServerNetworkOptions,
+    table: &ConnectionTable,
+) {
     socket.wait_until_writable().await;
     let mut interval = FIRST_BEACON_INTERVAL;
     loop {
         let subnets = if options.multicast { list_subnets(options.listen.ip()) } else { vec![] };
         let broadcast_targets = subnets.iter().map(|subnet| (subnet.broadcast_ip(), BEACON_PORT).into());
-        for target in options.beacon_targets.iter().copied().chain(broadcast_targets) {
+        let mut targets = Vec::from_iter(options.beacon_targets.iter().copied().chain(broadcast_targets));
+        if targets.is_empty()
+            && table.count_connections() <= MAX_UNICAST_BEACON_COUNT
+            && socket.link_state.lock().is_leader
+        {
+            targets = table.list_peer_addresses();
+        }
+        for target in targets {
             socket.send_packet(beacon, target, None);
         }
         tokio::time::sleep(interval).await;
@@ -70,7 +86,7 @@ pub async fn recall_lost_devices(socket: &SharedSocket, beacon: &Packet, table: 
         let is_outage = addresses.len() > table.count_connections();
         for address in addresses {
             socket.send_packet(&recall, address, None);
-            let is_urgent = is_outage && table.admission.count_waiting_devices() == 0;
+            let is_urgent = is_outage && socket.link_state.lock().dials.count_waiting_devices() == 0;
             tokio::time::sleep(if is_urgent { RECALL_PACKET_INTERVAL } else { SLOW_RECALL_PACKET_INTERVAL }).await;
         }
     }

@@ -13,6 +13,7 @@ use tokio::time::Instant;
 
 use super::exchange::ExchangeQueue;
 use super::gate::{DeviceTime, Gate, GateAdvice, compute_slot_delay};
+use super::link_state::LinkState;
 use super::peer_clock::PeerClock;
 use super::shared_socket::SharedSocket;
 use super::slot::SlotRequest;
@@ -55,7 +56,7 @@ impl DialFields {
         let (link_state, mut gate) = (socket.link_state.lock(), Gate::new(Instant::now()));
         gate.cost = link_state.own_cost;
         let slot = SlotRequest::new(clock_ms, gate.estimate_airtime(FLIGHT_BYTES));
-        let is_slow = gate.cost.map_or(is_retry, ByteCost::is_slow);
+        let is_slow = gate.cost.map_or(is_retry || link_state.had_hidden_stations, ByteCost::is_slow);
         Self::Request { had_hidden_stations: link_state.had_hidden_stations, is_slow, slot }
     }
 
@@ -76,9 +77,8 @@ impl DialFields {
     }
 
     /// Returns the fields of the grant for `request`, unless the calendar is full or the site has no frames.
-    pub fn allocate_slots(socket: &SharedSocket, request: SlotRequest, arrival_time: Instant) -> Option<Self> {
-        let (now, mut link_state) = (Instant::now(), socket.link_state.lock());
-        let clock = create_clock(request, arrival_time);
+    pub fn allocate_slots(link_state: &mut LinkState, request: SlotRequest, arrival_time: Instant) -> Option<Self> {
+        let (now, clock) = (Instant::now(), create_clock(request, arrival_time));
         let mut allocate_slot = |time| {
             let airtime = request.get_airtime().min(MAX_DATAGRAM_AIRTIME);
             let demand = SlotDemand { airtime, is_slow: true, is_urgent: false, max_delay: MAX_DIAL_DELAY };
@@ -86,13 +86,13 @@ impl DialFields {
         };
         let first_start = allocate_slot(now)?;
         let second_start = allocate_slot(first_start + SERVER_FLIGHT_TIME)?;
-        let advice = link_state.create_common_advice(now, CellId::Unknown, &clock);
+        let advice = link_state.create_common_advice(now, CellId::Unknown, &clock, None);
         Some(Self::Slots([clock.convert_time(first_start)?, clock.convert_time(second_start)?], advice))
     }
 
-    pub fn create_queued(socket: &SharedSocket, request: SlotRequest, arrival_time: Instant) -> Self {
+    pub fn create_queued(link_state: &mut LinkState, request: SlotRequest, arrival_time: Instant) -> Self {
         let clock = create_clock(request, arrival_time);
-        Self::Queued(socket.link_state.lock().create_common_advice(Instant::now(), CellId::Unknown, &clock))
+        Self::Queued(link_state.create_common_advice(Instant::now(), CellId::Unknown, &clock, None))
     }
 
     /// On a device, keeps the advice of an answer. Returns the starts of its slots, unless one has passed. `clock_ms` is

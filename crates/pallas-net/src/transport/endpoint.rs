@@ -113,13 +113,13 @@ impl ConnectionTable {
         (
             Arc::new(Self {
                 site,
+                admission: Admission::new(socket.link_state.clone()),
                 socket,
                 events,
                 connections,
                 lost_peers,
                 link_advice,
                 queue_monitor,
-                admission: Admission::default(),
                 certified_connection,
                 certified_beacon_time: Mutex::default(),
                 statistics,
@@ -289,6 +289,10 @@ impl ConnectionTable {
 
     pub fn record_certified_beacon(&self) {
         *self.certified_beacon_time.lock() = Some(Instant::now());
+    }
+
+    pub fn list_peer_addresses(&self) -> Vec<SocketAddr> {
+        self.connections.lock().values().map(|open| open.connection.remote_address()).collect()
     }
 
     /// Returns the address of the certified connection, and the arrival time of its last message.
@@ -487,12 +491,10 @@ impl Endpoint {
 
     pub fn take_link_load(&self) -> LinkLoad {
         let table = &self.0.table;
-        // The admission locks `link_state` while it holds its queue, so the opposite order would deadlock.
-        let waiting_handshake_count = table.admission.count_waiting_devices();
         let mut link_state = table.socket.link_state.lock();
         LinkLoad {
             queue_delay: table.queue_monitor.get_delay(Instant::now()),
-            waiting_handshake_count,
+            waiting_handshake_count: link_state.dials.count_waiting_devices(),
             packet_counts: link_state.take_packet_counts(),
             hidden_hint_count: link_state.hidden_hint_count,
             burst_loss: link_state.burst_loss,

@@ -52,8 +52,6 @@ const MIN_CONTENDED_PACE: Duration = Duration::from_millis(200);
 const MAX_SLOTTED_TURN_PERIOD: Duration = Duration::from_millis(250);
 /// A slow device multiplies the pace by its relative cost to this power.
 const PACE_COST_EXPONENT: f64 = 0.25;
-/// Radios repeat the packets of slow devices for longer, so the very slow ones use only this part of a window.
-const SLOW_WINDOW_SHARE: f64 = 0.75;
 
 /// A time on the wrapping clock of the device's timestamps, in milliseconds.
 pub type DeviceTime = [u8; 2];
@@ -99,6 +97,8 @@ pub enum GatePacket {
     RateProbe {
         index: u8,
     },
+    /// Answers a request while the calendar is full.
+    Refusal(GateAdvice),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -150,6 +150,8 @@ pub struct Gate {
     caution_start: Option<Instant>,
     /// The unanswered retries of the exchange.
     pub retry_count: u32,
+    /// Whether the device takes part in the rounds.
+    pub is_member: bool,
     /// When the last request left, and the share of the pace that follows it.
     last_request: (Instant, f64),
     windows: Option<Windows>,
@@ -186,6 +188,7 @@ impl Gate {
             pace: Duration::ZERO,
             caution_start: None,
             retry_count: 0,
+            is_member: false,
             last_request: (now, 0.0),
             windows: None,
             window_fraction: rand::random(),
@@ -211,14 +214,13 @@ impl Gate {
             let delay_ms = get_delay_ms(turn.start).clamp(0, turn.max_delay_ms.into());
             self.turn_start = now + MAX_DELAY.min(Duration::from_millis(delay_ms as u64));
         }
-        let window_share = if self.is_very_slow() { SLOW_WINDOW_SHARE } else { 1.0 };
         self.windows = advice.frame.and_then(|frame| {
             let period_ms = i64::from(frame.period_ms).min(MAX_DELAY.as_millis() as i64);
             let Some(window_start) = frame.window_start else { return self.windows };
             let age_ms = (-get_delay_ms(window_start)).checked_rem_euclid(period_ms)?;
             Some(Windows {
                 origin: now.checked_sub(Duration::from_millis(age_ms as u64))?,
-                duration: Duration::from_millis(frame.window_ms.into()).mul_f64(window_share),
+                duration: Duration::from_millis(frame.window_ms.into()),
                 period: Duration::from_millis(period_ms as u64),
             })
         });
@@ -246,10 +248,15 @@ impl Gate {
     pub fn estimate_airtime(&self, byte_count: usize) -> Duration {
         let is_unknown = self.cost.is_none() && (self.expects_slow_devices || self.caution_start.is_none());
         let min_retry_count = if self.cost.is_some() { MIN_REFUTING_RETRY_COUNT } else { MIN_SLOW_RETRY_COUNT };
-        let may_be_slow = is_unknown || self.retry_count >= min_retry_count;
+        let may_be_slow = (is_unknown || self.retry_count >= min_retry_count) && !self.is_exempt();
         let assumed_cost = if may_be_slow { ASSUMED_COST.into() } else { ByteCost::MIN };
         let cost = self.cost.filter(|cost| cost.is_slow()).unwrap_or(assumed_cost);
         cost.get_airtime((byte_count + FRAME_OVERHEAD_BYTES) as u64)
+    }
+
+    /// Returns whether the device neither backs off nor waits for slots, because all requests wait for its rounds.
+    pub fn is_exempt(&self) -> bool {
+        self.is_member && self.has_slotted_turns() && self.cost.is_some_and(|cost| !cost.is_slow())
     }
 
     /// Returns whether even the short packets of this device collide for milliseconds. An unmeasured device
@@ -269,7 +276,7 @@ impl Gate {
 
     /// Returns whether several packets together need a slot, because the window is too full to take them one by one.
     pub fn prefers_slots(&self) -> bool {
-        self.has_slotted_turns() && self.pace >= MIN_CONTENDED_PACE
+        self.has_slotted_turns() && self.pace >= MIN_CONTENDED_PACE && !self.is_exempt()
     }
 
     /// Returns whether the frames are so short that bursts need slots too.
@@ -300,6 +307,7 @@ impl Gate {
         let min_count =
             if self.has_hidden_stations() { MIN_HIDDEN_BACKOFF_RETRY_COUNT } else { MIN_BACKOFF_RETRY_COUNT };
         match self.caution_start {
+            _ if self.is_exempt() => CAUTIOUS_SPACING,
             Some(_) if self.retry_count >= min_count => BACKOFF_SPACING,
             Some(time) if time <= now && self.retry_count > 0 => self.spacing.max(CAUTIOUS_SPACING),
             // The pace holds back only requests, but the other packets of such devices suffice to jam a window.

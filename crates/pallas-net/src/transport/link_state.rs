@@ -13,6 +13,7 @@ use super::gate::{FrameAdvice, Gate, GateAdvice, ReplyRule, TurnAdvice};
 use super::peer_clock::{PacketDelay, PeerClock};
 use super::rate_probe::RateSurvey;
 use super::slot_calendar::{SlotCalendar, SlotDemand, is_restore_frame};
+use crate::discovery::admission::DialQueue;
 
 /// A packet is late if it arrives this long after its timestamp predicts. Its radio has then repeated it, or has waited.
 const LATE_PACKET_DELAY: Duration = Duration::from_millis(8);
@@ -20,6 +21,7 @@ const LATE_PACKET_DELAY: Duration = Duration::from_millis(8);
 const QUEUED_PACKET_DELAY: Duration = Duration::from_millis(60);
 /// A longer gap in the packet numbers is that of a device which was out of range.
 const MAX_GAP_PACKETS: u32 = 8;
+const MAX_OVERTAKEN_COUNT: u32 = 32;
 /// The loss rate is the mean over about this many packets, and the packet rate over this many bursts.
 const LOSS_AVERAGING_COUNT: f64 = 2_000.0;
 const RATE_AVERAGING_COUNT: f64 = 8.0;
@@ -45,6 +47,8 @@ struct CellState {
     calendar: SlotCalendar,
     /// Since they were last taken.
     packet_counts: PacketCounts,
+    /// The overtaken packets that have cancelled no loss yet.
+    overtaken_count: u32,
     /// The recent shares of lost and of late packets.
     loss_share: f64,
     late_share: f64,
@@ -53,9 +57,14 @@ struct CellState {
 #[derive(Debug)]
 pub struct LinkState {
     pub policy: GatePolicy,
+    /// Whether this is a server that holds an epoch.
+    pub is_leader: bool,
     /// The origin of the times in `policy`.
     pub origin: Instant,
     cells: BTreeMap<CellId, CellState>,
+    /// When the gates have last begun to space packets. The cause may have raised the delays, so older ones are void.
+    pub pacing_start: Option<Instant>,
+    pub dials: DialQueue,
     pub rate_survey: RateSurvey,
     pub burst_loss: f64,
     /// The number of packets that `burst_loss` counts as.
@@ -78,8 +87,11 @@ impl Default for LinkState {
         let conditions = BurstConditions::default();
         Self {
             policy: GatePolicy::default(),
+            is_leader: false,
             origin: Instant::now(),
             cells: BTreeMap::new(),
+            pacing_start: None,
+            dials: DialQueue::default(),
             burst_loss: f64::from(conditions.loss_per_mille) / 1000.0,
             rate_survey: RateSurvey::default(),
             loss_sample_count: LOSS_AVERAGING_COUNT,
@@ -98,7 +110,7 @@ impl LinkState {
     /// The times in `plan` count from `origin`. Returns whether all devices must learn its policy at once.
     pub fn apply_plan(&mut self, origin: Instant, plan: &LinkPlan) -> bool {
         let previous = std::mem::replace(&mut self.policy, plan.policy);
-        self.origin = origin;
+        (self.origin, self.is_leader) = (origin, !plan.is_standby);
         let now = self.to_plan_time(Instant::now());
         self.cells.retain(|cell, _| plan.paces.iter().any(|(other, _)| other == cell));
         for &(cell, pace) in &plan.paces {
@@ -116,9 +128,11 @@ impl LinkState {
         }
         // A higher noise may be what has caused the verdict, and the renewal compares with it.
         if previous.spacing.is_zero() && !plan.policy.spacing.is_zero() {
-            self.loss_sample_count = LOSS_AVERAGING_COUNT / 10.0;
-            self.rate_survey.start_survey(Instant::now());
+            (self.loss_sample_count, self.pacing_start) = (LOSS_AVERAGING_COUNT / 10.0, Some(Instant::now()));
         }
+        self.rate_survey.is_restoring = plan.policy.frame.is_some_and(is_restore_frame);
+        let has_hidden_frames = self.has_hidden_frames();
+        self.rate_survey.set_urgent(Instant::now(), has_hidden_frames);
         let has_new_frame = plan.policy.frame.is_some() && previous.frame != plan.policy.frame;
         !plan.policy.spacing.is_zero() && (previous.spacing.is_zero() || has_new_frame)
     }
@@ -145,11 +159,15 @@ impl LinkState {
         self.cells.entry(first_cell.unwrap_or(cell)).or_default()
     }
 
-    /// Records a packet that has arrived after `lost_count` lost ones.
-    pub fn record_packet(&mut self, cell: CellId, delay: PacketDelay, lost_count: u32) {
-        let lost = if lost_count <= MAX_GAP_PACKETS { lost_count.into() } else { 0 };
+    /// Records a packet that has arrived after `lost_count` lost ones. No radio reorders packets, so each of the
+    /// `overtaken_count` earlier ones that have arrived after all cancels a loss.
+    pub fn record_packet(&mut self, cell: CellId, delay: PacketDelay, lost_count: u32, overtaken_count: u32) {
+        let lost_count = if lost_count <= MAX_GAP_PACKETS { lost_count } else { 0 };
         let (late, queued) = ((delay.lateness > LATE_PACKET_DELAY).into(), (delay.total > QUEUED_PACKET_DELAY).into());
         let state = self.get_cell(cell);
+        let overtaken_count = state.overtaken_count.saturating_add(overtaken_count).min(MAX_OVERTAKEN_COUNT);
+        state.overtaken_count = overtaken_count.saturating_sub(lost_count);
+        let lost = lost_count.saturating_sub(overtaken_count).into();
         state.packet_counts += PacketCounts { total: 1 + lost, lost, late, queued };
         for (share, count) in [(&mut state.loss_share, lost), (&mut state.late_share, late)] {
             *share += (count as f64 - *share * (1 + lost) as f64) / COLLAPSE_AVERAGING_COUNT;
@@ -254,7 +272,7 @@ impl LinkState {
         now: Instant,
         cell: CellId,
         clock: &PeerClock,
-        cost: ByteCost,
+        cost: Option<ByteCost>,
         turn_start: Option<Instant>,
         reply_slot: &mut Option<Instant>,
     ) -> (GateAdvice, Duration) {
@@ -263,11 +281,15 @@ impl LinkState {
         *reply_slot = match *reply_slot {
             _ if future_start.is_some() || self.get_restore_frame().is_none() => None,
             Some(slot) if slot > now + SLOT_LEAD / 2 => Some(slot),
-            _ => self.extend_window(now, cell, REPLY_SLOT_AIRTIME + cost.get_airtime(REPLY_SLOT_BYTES)),
+            _ => self.extend_window(
+                now,
+                cell,
+                REPLY_SLOT_AIRTIME + cost.unwrap_or(ByteCost::MIN).get_airtime(REPLY_SLOT_BYTES),
+            ),
         };
         let window_end = self.policy.frame.map(|frame| self.find_next_window(frame, now) + frame.window);
         let reply_time = future_start.or(*reply_slot).or(window_end.filter(|_| self.policy.defers_replies));
-        let mut advice = self.create_common_advice(now, cell, clock);
+        let mut advice = self.create_common_advice(now, cell, clock, cost);
         if let Some((frame, time)) = advice.frame.as_mut().zip(reply_slot.and_then(|slot| clock.convert_time(slot))) {
             frame.reply = ReplyRule::At(time);
         }
@@ -279,12 +301,22 @@ impl LinkState {
     }
 
     /// Returns the advice for a device with `clock` that has neither a turn nor a slot.
-    pub fn create_common_advice(&mut self, now: Instant, cell: CellId, clock: &PeerClock) -> GateAdvice {
-        let frame = self.policy.frame.map(|frame| FrameAdvice {
-            window_start: clock.convert_time(self.find_next_window(frame, now)),
-            window_ms: frame.window.as_millis() as u8,
-            period_ms: frame.period.as_millis() as u16,
-            reply: if self.policy.defers_replies { ReplyRule::InWindow } else { ReplyRule::AtOnce },
+    pub fn create_common_advice(
+        &mut self,
+        now: Instant,
+        cell: CellId,
+        clock: &PeerClock,
+        cost: Option<ByteCost>,
+    ) -> GateAdvice {
+        let is_slow = cost.map_or(!self.policy.is_crowded, ByteCost::is_slow);
+        let frame = self.policy.frame.map(|frame| {
+            let window = frame.get_device_window(is_slow);
+            FrameAdvice {
+                window_start: clock.convert_time(self.find_next_window(frame, now) + window.start),
+                window_ms: (window.end - window.start).as_millis() as u8,
+                period_ms: frame.period.as_millis() as u16,
+                reply: if self.policy.defers_replies { ReplyRule::InWindow } else { ReplyRule::AtOnce },
+            }
         });
         GateAdvice {
             is_crowded: self.policy.is_crowded,

@@ -28,6 +28,8 @@ use std::net::SocketAddr;
 
 pub use self::statistics::NetworkStatistics;
 pub use endpoint::{ConnectionTable, Endpoint, Event};
+pub use link_state::LinkState;
+pub use liveness::BEACON_TIMEOUT;
 pub use queue_monitor::QueueMonitor;
 pub use refusal::Refusal;
 pub use slot::SlotRequest;

@@ -62,9 +62,9 @@ impl PeerClock {
         PacketDelay { lateness, total }
     }
 
-    /// Discards all but the newest sample of the clock.
-    pub fn forget_history(&mut self) {
-        self.samples.truncate(1);
+    /// Discards the samples that have arrived before `time`.
+    pub fn discard_samples(&mut self, time: Instant) {
+        self.samples.retain(|sample| sample.arrival_time >= time);
     }
 
     fn find_min_offset(&self, sample_count: usize, now: Instant) -> Option<Duration> {

@@ -34,8 +34,9 @@ const INTERVAL_GROWTH_FACTOR: u32 = 3;
 const MIN_SLOWDOWN_COUNT: u32 = 3;
 const MIN_SURVEY_INTERVAL: Duration = Duration::from_secs(120);
 /// Probes start this multiple of their mean airtime apart, which is averaged over the second number of reports.
-const PROBE_PERIOD_MULTIPLE: u32 = 2;
+const PROBE_PERIOD_MULTIPLE: u32 = 10;
 const AIRTIME_AVERAGING_COUNT: u32 = 32;
+const URGENT_PROBE_PERIOD_MULTIPLE: u32 = 2;
 const INITIAL_PROBE_AIRTIME: Duration = Duration::from_millis(4);
 const PROBE_BYTES: u64 = 1_500 * PROBE_PACKET_COUNT as u64;
 
@@ -83,6 +84,10 @@ pub struct RateSurvey {
     is_unannounced: bool,
     slowdown_count: u32,
     pub has_slow_devices: bool,
+    /// Whether the cell has frames, in which an unmeasured slow device destroys the packets of the others.
+    is_urgent: bool,
+    /// Whether a pull needs the link, and measures its senders itself.
+    pub is_restoring: bool,
     mean_airtime: Option<Duration>,
     next_probe_time: Option<Instant>,
 }
@@ -95,13 +100,22 @@ impl RateSurvey {
         }
     }
 
+    /// Frames start a survey, or speed up the one that runs.
+    pub fn set_urgent(&mut self, now: Instant, is_urgent: bool) {
+        if !std::mem::replace(&mut self.is_urgent, is_urgent) && is_urgent {
+            self.is_unannounced |= self.next_probe_time.take().is_some_and(|time| time > now);
+            self.start_survey(now);
+        }
+    }
+
     pub fn take_announcement(&mut self) -> bool {
         std::mem::take(&mut self.is_unannounced)
     }
 
     fn allocate_probe_time(&mut self, now: Instant, cell_count: usize) -> Instant {
         let time = self.next_probe_time.unwrap_or(now).max(now);
-        let period = self.mean_airtime.unwrap_or(INITIAL_PROBE_AIRTIME) * PROBE_PERIOD_MULTIPLE;
+        let multiple = if self.is_urgent { URGENT_PROBE_PERIOD_MULTIPLE } else { PROBE_PERIOD_MULTIPLE };
+        let period = self.mean_airtime.unwrap_or(INITIAL_PROBE_AIRTIME) * multiple;
         self.next_probe_time = Some(time + period / cell_count.max(1) as u32);
         time
     }
@@ -111,7 +125,7 @@ impl RateSurvey {
         *mean = (*mean * (AIRTIME_AVERAGING_COUNT - 1) + cost.get_airtime(PROBE_BYTES)) / AIRTIME_AVERAGING_COUNT;
         if cost.is_slow() && !previous.is_some_and(ByteCost::is_slow) {
             self.slowdown_count += 1;
-            if self.slowdown_count >= MIN_SLOWDOWN_COUNT {
+            if self.slowdown_count >= MIN_SLOWDOWN_COUNT && !self.is_restoring {
                 self.start_survey(now);
             }
         }
@@ -178,6 +192,13 @@ impl DeviceRate {
 
     pub fn schedule_probe(&mut self, now: Instant, survey: &mut RateSurvey, cell_count: usize) {
         self.next_probe_time.get_or_insert_with(|| survey.allocate_probe_time(now, cell_count));
+    }
+
+    /// Replaces the time of a probe that an earlier, slower survey has set. The members of the ensemble go first.
+    pub fn join_survey(&mut self, now: Instant, survey: &mut RateSurvey, cell_count: usize, is_member: bool) {
+        if !self.is_awake {
+            self.next_probe_time = Some(if is_member { now } else { survey.allocate_probe_time(now, cell_count) });
+        }
     }
 
     /// Returns what must leave `now`.

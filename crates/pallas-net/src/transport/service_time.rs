@@ -12,7 +12,7 @@ const SAMPLES_PER_EXCESS: f64 = 40.0;
 const STEP: f64 = 0.04;
 const INITIAL_TIME: Duration = Duration::from_millis(150);
 const MIN_TIME: Duration = Duration::from_millis(10);
-const MAX_TIME: Duration = Duration::from_secs(1);
+const MAX_TIME: Duration = Duration::from_secs(2);
 /// On a congested link a late reply is usually queued, and retries would starve the access point that holds it.
 const CONGESTION_MARGIN: Duration = Duration::from_millis(400);
 

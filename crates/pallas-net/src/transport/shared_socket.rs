@@ -32,12 +32,12 @@ pub struct SharedSocket {
     packets: mpsc::Sender<ReceivedPacket>,
     pub router: Router,
     pub service_time: Arc<ServiceTime>,
-    pub link_state: Mutex<LinkState>,
+    pub link_state: Arc<Mutex<LinkState>>,
 }
 
 impl SharedSocket {
     pub fn new(inner: Arc<dyn AsyncUdpSocket>, packets: mpsc::Sender<ReceivedPacket>) -> Self {
-        Self { inner, packets, router: Router::default(), service_time: Arc::default(), link_state: Mutex::default() }
+        Self { inner, packets, router: Router::default(), service_time: Arc::default(), link_state: Arc::default() }
     }
 
     /// Sends without waiting. A failure counts as packet loss, because discovery repeats its packets.

@@ -14,6 +14,8 @@ use super::gate::DeviceTime;
 const MIN_TOLERANCE: Duration = Duration::from_millis(2);
 /// The first request is repeated after a round trip and this time, which doubles with each further one.
 const FIRST_REQUEST_TIMEOUT: Duration = Duration::from_millis(60);
+/// The requests of all devices that wait for a full calendar would jam the windows.
+const REFUSAL_DELAY: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SlotRequest {
@@ -104,6 +106,10 @@ impl Slot {
         }
         self.request_time = now;
         fits
+    }
+
+    pub fn record_refusal(&mut self, now: Instant) {
+        self.request_time = now + REFUSAL_DELAY.mul_f64(rand::random_range(0.5..1.5));
     }
 
     /// Returns `request` with the count of its failed predecessors.

@@ -23,9 +23,10 @@ const MIN_SLOT_SHARE: f64 = 0.12;
 const DOWNLINK_AVERAGING_COUNT: u32 = 8;
 /// The server's packets avoid a slot for this long after its airtime, in case it starts late.
 const SLOT_MARGIN: Duration = Duration::from_millis(1);
-/// The pause after a slot. That of a slow device also fits a repetition, because two long packets that meet destroy
-/// each other seven times, and then the following slots.
-const MIN_SLOT_GUARD: Duration = Duration::from_micros(2_500);
+/// The pause after a slot. Two long packets that meet destroy each other seven times, and then the following slots.
+const FAST_SLOT_GUARD: Duration = Duration::from_micros(1_500);
+const SLOW_SLOT_GUARD: Duration = Duration::from_micros(3_500);
+/// Devices that have yet to connect disturb the slots of a restore, so their guards also fit a repetition.
 const MAX_REPETITION_AIRTIME: Duration = Duration::from_millis(10);
 /// Leaves the rest of a restore's frame to turns.
 const MAX_SLOT_PERIOD: Duration = Duration::from_millis(120);
@@ -144,7 +145,11 @@ impl SlotCalendar {
     /// Returns the start of a slot from `earliest_time` on, unless the calendar is full.
     pub fn allocate_slot(&mut self, frame: Frame, earliest_time: Instant, demand: SlotDemand) -> Option<Instant> {
         let SlotDemand { airtime, is_slow, is_urgent, max_delay } = demand;
-        let guard = if is_slow { MIN_SLOT_GUARD + airtime.min(MAX_REPETITION_AIRTIME) } else { MIN_SLOT_GUARD };
+        let guard = match is_slow {
+            true if is_restore_frame(frame) => SLOW_SLOT_GUARD + airtime.min(MAX_REPETITION_AIRTIME),
+            true => SLOW_SLOT_GUARD,
+            false => FAST_SLOT_GUARD,
+        };
         let (offsets, max_airtime) = self.get_slot_limits(frame);
         let max_delay = if self.is_collapsing { max_delay.min(MAX_COLLAPSING_DELAY) } else { max_delay };
         let first_window = frame.find_window_start(earliest_time);
@@ -174,7 +179,8 @@ impl SlotCalendar {
 mod tests {
     use super::*;
 
-    const FRAME: Frame = Frame { period: Duration::from_millis(100), window: Duration::from_millis(50) };
+    const FRAME: Frame =
+        Frame { period: Duration::from_millis(100), window: Duration::from_millis(50), slow_window: Duration::ZERO };
     const DEMAND: SlotDemand =
         SlotDemand { airtime: Duration::from_millis(5), is_slow: true, is_urgent: false, max_delay: MAX_SLOT_DELAY };
 

@@ -1,7 +1,8 @@
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use bytes::Bytes;
-use pallas_net::{Discovery, Refusal};
+use pallas_net::{Discovery, Event, Refusal};
+use pallas_wire::airtime::LinkPlan;
 use pallas_wire::identity::{Access, Role};
 use pallas_wire::ids::ConnectionId;
 use pallas_wire::message::OutgoingMessage;
@@ -191,6 +192,31 @@ async fn standbys_do_not_delay_the_keep_alive_of_the_certified_connection() {
     tokio::time::sleep(std::time::Duration::from_secs(3)).await;
     IS_LINK_UP.store(false, Ordering::Relaxed);
     pair.device.expect_disconnected().await;
+}
+
+/// The spare cannot reach the device, and a settled device sends no periodic probe.
+#[tokio::test]
+async fn idle_device_finds_a_spare_once_the_unicast_beacons_of_its_leader_end() {
+    static IS_LINK_UP: AtomicBool = AtomicBool::new(true);
+    static BEACON_COUNT: AtomicUsize = AtomicUsize::new(0);
+    static IS_SPARE_UP: AtomicBool = AtomicBool::new(false);
+    let fleet = TestFleet::new();
+    let (leader, spare) = (start_north_server(&fleet, &[]).await, start_north_server(&fleet, &[]).await);
+    leader.endpoint.apply_link_plan(tokio::time::Instant::now(), LinkPlan::default());
+    let leader_address = start_relay(leader.address(), |datagram| {
+        BEACON_COUNT.fetch_add(datagram.starts_with(BEACON_PREFIX).into(), Ordering::Relaxed);
+        IS_LINK_UP.load(Ordering::Relaxed)
+    });
+    let addresses = [leader_address.await, start_relay(spare.address(), |_| IS_SPARE_UP.load(Ordering::Relaxed)).await];
+    let (mut device, discovery) = Node::start_device(&fleet.issue_credential("north", Role::Device), &addresses);
+    device.endpoint.clone().set_certified_connection(Some(device.expect_connected().await.0));
+    discovery.set_mode(DiscoveryMode::Settled);
+    let expected_count = BEACON_COUNT.load(Ordering::Relaxed) + 3;
+    wait_for_value(|| (BEACON_COUNT.load(Ordering::Relaxed) >= expected_count).then_some(())).await;
+
+    IS_SPARE_UP.store(true, Ordering::Relaxed);
+    IS_LINK_UP.store(false, Ordering::Relaxed);
+    while !matches!(device.receive_event().await, Event::Connected { address, .. } if address == addresses[1]) {}
 }
 
 #[tokio::test]

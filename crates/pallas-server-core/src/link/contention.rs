@@ -20,6 +20,11 @@ const MIN_USUAL_LOSS: f64 = 0.02;
 const MIN_VERDICT_LIFETIME: Duration = Duration::from_secs(15);
 const MAX_VERDICT_LIFETIME: Duration = Duration::from_hours(2);
 const LIFETIME_GROWTH_FACTOR: u32 = 8;
+/// Without slow devices, the trial of a cell with few devices or packets is harmless. It starts this long after the
+/// last evidence, and twice as late after each failed one, up to the exponent.
+const QUIET_TIMEOUT: Duration = Duration::from_secs(15);
+const MAX_QUIET_TIMEOUT_EXPONENT: u32 = 3;
+const MAX_QUIET_PACKETS_PER_SECOND: f64 = 200.0;
 /// A trial keeps the pace, but has no frames.
 const TRIAL_DURATION: Duration = Duration::from_secs(30);
 /// Stations that hear each other lose packets only after long waits, and noise delays none. So the evidence is
@@ -45,12 +50,14 @@ const CELL_LIFETIME: Duration = Duration::from_secs(60);
 const ADAPTATION_INTERVAL: Duration = Duration::from_millis(100);
 const MIN_ADAPTATION_PACKET_COUNT: u64 = 10;
 /// With a higher share, the repetitions of a window often extend into the slots.
-const TARGET_LATE_SHARE: f64 = 0.18;
-const GAIN: f64 = 0.8;
+const TARGET_LATE_SHARE: f64 = 0.12;
+const GAIN: f64 = 0.3;
+/// A pace below the usual time between two requests has little effect, so its sum with this time is what is scaled.
+const PACE_OFFSET: Duration = Duration::from_millis(500);
 /// Devices learn the pace from replies, so the delay of the loop grows with it, and the gain falls from this pace on.
 const FULL_GAIN_PACE: Duration = Duration::from_millis(300);
 const MIN_PACE: Duration = Duration::from_millis(10);
-const INITIAL_PACE: Duration = Duration::from_millis(200);
+const INITIAL_PACE: Duration = Duration::from_millis(400);
 const RESTORING_PACE: Duration = Duration::from_millis(400);
 /// At this pace, the requests of all devices fit into any cell.
 const MAX_PACE_PER_DEVICE: Duration = Duration::from_millis(4);
@@ -72,24 +79,29 @@ struct CellContention {
     adaptation: (Instant, PacketCounts),
     /// The same for conclusive evidence.
     conclusive_loss_count: f64,
+    /// During the last adaptation.
+    packets_per_second: f64,
 }
 
 impl CellContention {
     /// The first requests after a restore all come at once, so the pace does not fall while the server restores.
-    fn adapt_pace(&mut self, now: Instant, counts: PacketCounts, burst_loss: f64, site: SiteShape) {
+    fn adapt_pace(&mut self, now: Instant, counts: PacketCounts, site: SiteShape) {
         self.adaptation.1 += counts;
         let (start_time, counts) = self.adaptation;
         if now - start_time >= ADAPTATION_INTERVAL && counts.total >= MIN_ADAPTATION_PACKET_COUNT {
             self.adaptation = (now, PacketCounts::default());
-            let late_share = (counts.late + counts.lost) as f64 / counts.total as f64 - burst_loss;
+            self.packets_per_second = counts.total as f64 / (now - start_time).as_secs_f64();
             let explained_count = counts.queued as f64 + counts.total as f64 * CONCLUSIVE_LOSS_TOLERANCE;
             let lost_count = counts.lost.min(LOSSES_PER_LATE_PACKET * counts.late) as f64;
             self.conclusive_loss_count = (self.conclusive_loss_count + lost_count - explained_count).max(0.0);
+            // A loss shows only with the next packet of its device, and noise causes no lateness.
+            let late_share = (counts.late as f64 + lost_count) / counts.total as f64;
             let gain = GAIN / self.pace.div_duration_f64(FULL_GAIN_PACE).max(1.0).sqrt();
-            let pace = self.pace.mul_f64((gain * (late_share - TARGET_LATE_SHARE)).exp());
+            let pace = (self.pace + PACE_OFFSET).mul_f64((gain * (late_share - TARGET_LATE_SHARE)).exp());
+            let pace = pace.saturating_sub(PACE_OFFSET);
             let max_pace = FULL_GAIN_PACE.max(MAX_PACE_PER_DEVICE * site.cell_device_count as u32);
             self.pace = if site.is_restoring { RESTORING_PACE } else { pace }.clamp(MIN_PACE, max_pace);
-            tracing::trace!(?now, ?counts, burst_loss, pace = ?self.pace, "adapted the pace of requests");
+            tracing::trace!(?now, ?counts, pace = ?self.pace, "adapted the pace of requests");
         }
     }
 }
@@ -102,6 +114,10 @@ pub(super) struct Contention {
     verdict_lifetime: Duration,
     /// How often the evidence has been conclusive since the pace has started.
     conclusive_count: u32,
+    /// The number of trials in a row that have failed.
+    failed_trial_count: u32,
+    /// When a trial would last have been needless or harmful.
+    quiet_since: Instant,
     cells: BTreeMap<CellId, CellContention>,
 }
 
@@ -132,13 +148,13 @@ impl Contention {
             });
             let tolerated_count = counts.total as f64 * (load.burst_loss.max(MIN_USUAL_LOSS) + LOSS_TOLERANCE);
             cell.excess_loss_count = (cell.excess_loss_count + counts.lost as f64 - tolerated_count).max(0.0);
-            cell.adapt_pace(now, counts, load.burst_loss, site);
+            cell.adapt_pace(now, counts, site);
             if cell.excess_loss_count >= DETECTION_LOSS_COUNT || cell.conclusive_loss_count >= CONCLUSIVE_LOSS_COUNT {
                 if cell.conclusive_loss_count >= CONCLUSIVE_LOSS_COUNT {
                     (is_conclusive, cell.conclusive_loss_count) = (true, 0.0);
                 }
                 (has_evidence, cell.excess_loss_count) = (true, 0.0);
-                cell.pace = if is_hidden { cell.pace } else { cell.pace.max(INITIAL_PACE) };
+                cell.pace = if was_pacing { cell.pace } else { INITIAL_PACE };
             }
         }
         if has_evidence && !is_hidden && !is_hinted && !is_conclusive && site.is_crowded && !site.is_restoring {
@@ -154,6 +170,7 @@ impl Contention {
             tracing::info!("some devices cannot hear each other, so their packets are paced");
             let has_trial_failed =
                 self.hidden_until.is_some_and(|time| now < time + TRIAL_DURATION + self.verdict_lifetime);
+            self.failed_trial_count = if has_trial_failed { self.failed_trial_count + 1 } else { 0 };
             let lifetime =
                 if has_trial_failed { self.verdict_lifetime * LIFETIME_GROWTH_FACTOR } else { Duration::ZERO };
             self.verdict_lifetime = lifetime.clamp(MIN_VERDICT_LIFETIME, MAX_VERDICT_LIFETIME);
@@ -171,6 +188,17 @@ impl Contention {
         }
         if has_evidence || (is_hidden && site.is_restoring) {
             self.hidden_until = Some(now + self.verdict_lifetime);
+        }
+        self.end_quiet_verdict(now, has_evidence, site);
+    }
+
+    fn end_quiet_verdict(&mut self, now: Instant, has_evidence: bool, site: SiteShape) {
+        let is_busy = self.cells.values().any(|cell| cell.packets_per_second > MAX_QUIET_PACKETS_PER_SECOND);
+        let timeout = QUIET_TIMEOUT * (1 << self.failed_trial_count.min(MAX_QUIET_TIMEOUT_EXPONENT));
+        if has_evidence || site.is_restoring || site.has_slow_devices || (site.is_crowded && is_busy) {
+            self.quiet_since = now;
+        } else if self.has_hidden_stations(now) && now - self.quiet_since >= timeout {
+            self.hidden_until = Some(now);
         }
     }
 }
@@ -241,6 +269,25 @@ mod tests {
             contention.has_hidden_stations(Instant(CONCLUSIVE_VERDICT_LIFETIME))
         });
         assert_eq!(verdicts, [true, false, false]);
+    }
+
+    #[test]
+    fn a_lasting_verdict_ends_early_only_in_a_quiet_cell_of_fast_devices() {
+        let (crowded, slow) = (SiteShape { is_crowded: true, ..SITE }, SiteShape { has_slow_devices: true, ..SITE });
+        let verdicts = [(SITE, 100), (crowded, 10), (crowded, 100), (slow, 10)].map(|(site, total)| {
+            let mut contention = Contention::default();
+            for tick in 0..300 {
+                let counts = if tick < 100 {
+                    PacketCounts { queued: 0, ..COLLAPSING }
+                } else {
+                    PacketCounts { total, ..PacketCounts::default() }
+                };
+                let load = LinkLoad { packet_counts: vec![(CELLS[0], counts)], ..LinkLoad::default() };
+                contention.record_load(Instant(Duration::from_millis(100 * tick)), &load, site);
+            }
+            contention.has_hidden_stations(Instant(Duration::from_secs(30)))
+        });
+        assert_eq!(verdicts, [false, false, true, true]);
     }
 
     #[test]

@@ -192,11 +192,11 @@ impl Link {
             defers_replies: scheduler.defers_replies(now),
         };
         LinkPlan {
-            is_congested: false,
             policy,
             paces: scheduler.get_cells().iter_cells().map(|cell| (cell, self.contention.get_pace(now, cell))).collect(),
             cell_changes: std::mem::take(&mut self.cell_changes),
             timed_turns: std::mem::take(&mut scheduler.timed_turns),
+            ..LinkPlan::default()
         }
     }
 

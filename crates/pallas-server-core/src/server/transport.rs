@@ -70,6 +70,7 @@ impl Server {
         let (now, leadership) = (self.context.now, self.leadership.as_ref());
         LinkPlan {
             is_congested: leadership.is_some_and(|leadership| leadership.expects_congestion(now)),
+            is_standby: leadership.is_none(),
             ..self.context.link.take_plan(now, leadership.is_some_and(|leadership| !leadership.is_restored()))
         }
     }

@@ -37,6 +37,9 @@ const MEASUREMENT_LIFETIME: Duration = Duration::from_millis(500);
 /// In a frame, a round starts this long after each window, so that it carries the requests that were repeated.
 const WINDOW_DELAY: Duration = Duration::from_millis(3);
 
+/// A stall of fewer frames slows no requests. The messages that announce a pace would need more time than it saves.
+const TOLERATED_FRAME_COUNT: u32 = 10;
+
 const MAX_UNCONFIRMED_ROUNDS: usize = 64;
 
 #[derive(Debug, Default)]
@@ -103,7 +106,7 @@ impl Rounds {
         let delay = measured.max(self.get_stall_duration(now).saturating_sub(MAX_USUAL_ROUND_TRIP));
         // In frames, a lost packet delays its round by a further one, and the gates pace a contended window.
         match self.frame {
-            Some(frame) if self.is_downlink_full => delay.saturating_sub(2 * frame.period),
+            Some(frame) if self.is_downlink_full => delay.saturating_sub(TOLERATED_FRAME_COUNT * frame.period),
             Some(_) => Duration::ZERO,
             None => delay,
         }

@@ -86,6 +86,7 @@ pub struct DatagramLink {
     last_number: PacketNumber,
     last_received_number: PacketNumber,
     was_burst: bool,
+    overtaken_count: u32,
     sent_bytes: usize,
     datagrams: mpsc::Receiver<RoutedDatagram>,
 }
@@ -108,6 +109,7 @@ impl DatagramLink {
             last_number: 0,
             last_received_number: 0,
             was_burst: false,
+            overtaken_count: 0,
             sent_bytes: 0,
             datagrams,
         })
@@ -181,13 +183,22 @@ impl DatagramLink {
         self.open_datagram(datagram)
     }
 
-    /// A datagram that is replayed or overtaken counts as lost.
+    /// Returns the number of datagrams that have arrived behind a later one since the last call.
+    pub fn take_overtaken_count(&mut self) -> u32 {
+        std::mem::take(&mut self.overtaken_count)
+    }
+
+    /// A datagram that is replayed or overtaken is discarded.
     fn open_datagram(&mut self, mut datagram: RoutedDatagram) -> Option<ReceivedDatagram> {
         let (&mut number_bytes, body) = datagram.body.split_first_chunk_mut()?;
-        let number =
-            Some(PacketNumber::from_le_bytes(number_bytes)).filter(|&number| number > self.last_received_number)?;
+        let number = PacketNumber::from_le_bytes(number_bytes);
         let associated_data = create_associated_data(&datagram.marker);
         let plaintext = self.incoming.key.open_in_place(create_nonce(number_bytes), associated_data, body).ok()?;
+        if number <= self.last_received_number {
+            let is_overtaken = number < self.last_received_number && datagram.marker != BURST_MARKER;
+            self.overtaken_count = self.overtaken_count.saturating_add(is_overtaken.into());
+            return None;
+        }
         let incoming = match datagram.marker {
             BURST_MARKER => Incoming::Burst(postcard::from_bytes(plaintext).ok()?),
             GATE_MARKER => Incoming::Gate(postcard::from_bytes(plaintext).ok()?),

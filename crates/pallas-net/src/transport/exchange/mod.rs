@@ -121,6 +121,8 @@ pub struct Exchange {
     /// Whether a datagram of QUIC or discovery passes the gate before the next packet of the channel.
     prefers_held_datagram: bool,
     next_datagram_time: Instant,
+    /// On a device, its requests for a slot since the last packet of the server.
+    unanswered_request_count: u32,
     /// On a server, when the state machine has last learned that the device is in contact.
     last_contact_time: Instant,
     sent_counts: NetworkStatistics,
@@ -157,6 +159,7 @@ impl Exchange {
             waiting_since: None,
             prefers_held_datagram: true,
             next_datagram_time: now,
+            unanswered_request_count: 0,
             last_contact_time: now,
             sent_counts: NetworkStatistics::default(),
         })
@@ -200,6 +203,7 @@ impl Exchange {
         monitor: &QueueMonitor,
     ) -> Result<(), ExchangeFailure> {
         statistics.lock().received_packets += 1;
+        self.unanswered_request_count = 0;
         self.queue.has_contact.store(true, std::sync::atomic::Ordering::Relaxed);
         let (packet, trailer) = match incoming {
             Incoming::Exchange(packet, trailer) => (packet, trailer),
@@ -212,6 +216,11 @@ impl Exchange {
                 self.apply_advice(now, advice);
                 let clock_ms = self.session.channel.timer.get_clock_ms(now);
                 slot.inspect(|&slot| self.queue.gate.lock().apply_slot(now, clock_ms, slot));
+                return Ok(());
+            }
+            Incoming::Gate(GatePacket::Refusal(advice)) => {
+                self.apply_advice(now, advice);
+                self.queue.gate.lock().slot.record_refusal(now);
                 return Ok(());
             }
             Incoming::Gate(GatePacket::RateProbe { index }) => {
@@ -264,10 +273,13 @@ impl Exchange {
         if let Access::Contended(fraction) | Access::SlotStart(fraction) = departure.access {
             let timestamp = Duration::from_millis(sent_ms.into()) + Duration::from_millis(fraction.into()) / 256;
             let delay = self.peer_clock.record_arrival(now, timestamp);
+            let pacing_start = self.link.socket.link_state.lock().pacing_start;
+            pacing_start.inspect(|&time| self.peer_clock.discard_samples(time.min(now)));
             let has_slot = matches!(departure.access, Access::SlotStart(_));
             self.rate.record_delay(byte_count, delay.total, has_slot);
             if !has_slot {
-                self.link.socket.link_state.lock().record_packet(self.queue.get_cell(), delay, lost_count);
+                let (cell, overtaken_count) = (self.queue.get_cell(), self.link.take_overtaken_count());
+                self.link.socket.link_state.lock().record_packet(cell, delay, lost_count, overtaken_count);
             }
         }
         self.record_reported_cost(now, departure.cost);

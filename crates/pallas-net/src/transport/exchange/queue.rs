@@ -33,6 +33,8 @@ const BLOCK_QUIET_TIME: Duration = Duration::from_micros(300);
 const MAX_QUEUED_BLOCKS: usize = 4;
 /// The reply to a request usually follows within this time.
 const MAX_DEFERRAL: Duration = Duration::from_millis(400);
+/// A device counts as a member of the ensemble for this long after a message of a round.
+const MEMBER_LIFETIME: Duration = Duration::from_secs(4);
 const MAX_SHORT_DATAGRAM_BYTES: usize = 64;
 /// Further datagrams count as lost. This is more than the largest congestion window.
 const MAX_HELD_DATAGRAMS: usize = 512;
@@ -271,8 +273,9 @@ impl ExchangeQueue {
         self.turn_airtime.lock().take()
     }
 
-    pub(super) fn get_round_time(&self) -> Option<Instant> {
-        *self.round_time.lock()
+    /// Returns whether the device of this connection takes part in the rounds, for which all requests wait.
+    pub(super) fn is_member(&self, now: Instant) -> bool {
+        self.round_time.lock().is_some_and(|round_time| now - round_time < MEMBER_LIFETIME)
     }
 
     pub(super) fn get_turn_start(&self) -> Option<Instant> {

@@ -46,7 +46,9 @@ impl Exchange {
 
     pub(super) fn send_rate_probe(&mut self, now: Instant) -> Result<(), ExchangeFailure> {
         if self.queue.take_probe_request() && self.sends_advice {
-            self.schedule_rate_probe(now);
+            let (is_member, mut link_state) = (self.queue.is_member(now), self.link.socket.link_state.lock());
+            let cell_count = link_state.count_cells();
+            self.rate.join_survey(now, &mut link_state.rate_survey, cell_count, is_member);
         }
         match self.rate.take_due_step(now) {
             Some(ProbeStep::WakeUp) => self.send_advice(now, None),

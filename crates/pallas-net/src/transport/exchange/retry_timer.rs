@@ -26,6 +26,7 @@ const PROBE_COUNT: usize = 3;
 const MAX_RETRIES_WITH_PROBES: u32 = 3;
 const MAX_INTERVAL: Duration = Duration::from_secs(3);
 const MIN_HIDDEN_MAX_INTERVAL: Duration = Duration::from_millis(600);
+const MAX_URGENT_INTERVAL: Duration = Duration::from_millis(300);
 /// At the longest pace of a large site this gives [`MAX_INTERVAL`], which an overload needs.
 const HIDDEN_PACE_MULTIPLE: f64 = 1.8;
 /// An older timestamp is not echoed, because a suspended phone's clock may have stopped meanwhile.
@@ -50,6 +51,8 @@ pub struct RetryTimer {
     peer_timestamp: Option<(u16, Instant)>,
     /// Among hidden stations, the pace of requests.
     pub hidden_pace: Option<Duration>,
+    /// Whether the rounds of a site in frames wait for this channel. So few channels cannot sustain a collapse.
+    pub is_urgent: bool,
     retry_count: u32,
     last_retry_at: Option<Instant>,
 }
@@ -135,6 +138,9 @@ impl RetryTimer {
     /// Returns the longest time between two retries. Among hidden stations each is one packet, so a burst of loss takes
     /// as many retries as it has packets, and only a long pace keeps them far apart.
     pub fn get_max_interval(&self) -> Duration {
+        if self.is_urgent {
+            return MAX_URGENT_INTERVAL;
+        }
         self.hidden_pace.map_or(MAX_INTERVAL, |pace| {
             pace.mul_f64(HIDDEN_PACE_MULTIPLE).clamp(MIN_HIDDEN_MAX_INTERVAL, MAX_INTERVAL)
         })

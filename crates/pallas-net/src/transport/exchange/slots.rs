@@ -29,6 +29,8 @@ const TURN_PREPARATION_TIME: Duration = Duration::from_millis(8);
 /// What headers and parity add to the airtime of a turn.
 const BURST_OVERHEAD_FACTOR: f64 = 1.2;
 const MIN_PARITY_AIRTIME: Duration = Duration::from_micros(700);
+/// The channel does not retry while its packet waits for a slot, so only the requests show that the server is gone.
+const MAX_UNANSWERED_REQUEST_COUNT: u32 = 24;
 /// Messages shrink to about this fraction of their size.
 const COMPRESSION_DIVISOR: usize = 3;
 
@@ -96,7 +98,10 @@ impl Exchange {
             return Ok(false);
         } else if !self.link.has_received_packets() && now - self.opened_at >= CONFIRMATION_TIMEOUT {
             return Err(ExchangeFailure::Unconfirmed);
+        } else if self.unanswered_request_count >= MAX_UNANSWERED_REQUEST_COUNT {
+            return Err(ExchangeFailure::Unanswered);
         }
+        self.unanswered_request_count += 1;
         let sizes = self.session.channel.outgoing_packets.iter().map(estimate_channel_bytes);
         let sizes = sizes.chain(self.burst_sender.outgoing_packets.iter().map(estimate_burst_bytes));
         let group_bytes = Some(self.queue.count_group_bytes() / COMPRESSION_DIVISOR).filter(|&count| count > 0);
@@ -201,6 +206,11 @@ impl Exchange {
             let start =
                 self.link.socket.link_state.lock().allocate_slot(earliest_time + delay, self.queue.get_cell(), demand);
             self.granted_slot = start.map(|start| (start, demand));
+        }
+        if self.granted_slot.is_none() && self.link.socket.link_state.lock().policy.frame.is_some() {
+            let refusal = GatePacket::Refusal(self.create_advice(now));
+            let result = self.link.send_gate_packet(refusal);
+            return self.count_packet(result);
         }
         let slot = self.granted_slot.and_then(|(start, demand)| {
             Some(SlotAdvice {

@@ -7,7 +7,7 @@ use tokio::time::Instant;
 
 use super::datagram::{OVERHEAD_BYTES, SendError, Trailer};
 use super::{Exchange, ExchangeFailure, MAX_RETRY_COUNT};
-use crate::transport::gate::{Access, GateAdvice};
+use crate::transport::gate::{Access, FRAME_OVERHEAD_BYTES, GateAdvice};
 use crate::transport::liveness::send_keep_alive;
 
 /// Each time after this many unanswered retries, QUIC tests the path too. It detects a restarted or absent peer and a new address.
@@ -22,9 +22,8 @@ const TURN_MESSAGE_DELAY: Duration = Duration::from_millis(5);
 const ACCESS_AIRTIME: Duration = Duration::from_micros(200);
 /// In frames, a server sends while the access point has at most this much queued, which covers the ticks of timers.
 const MAX_DOWNLINK_QUEUE: Duration = Duration::from_millis(2);
-/// All requests wait for the rounds, so the devices that have had one within the second time overtake the others.
+/// All requests wait for the rounds, so the members of the ensemble overtake the others.
 const MAX_MEMBER_QUEUE: Duration = Duration::from_millis(30);
-const MEMBER_LIFETIME: Duration = Duration::from_secs(2);
 /// The UDP payload that every QUIC path carries.
 const MIN_PAYLOAD_BYTES: usize = 1_200;
 
@@ -66,11 +65,18 @@ impl Exchange {
         } else if self.queue.get_turn_start().is_some_and(|start| start + TURN_MESSAGE_DELAY > time) {
             time
         } else {
-            let airtime = self.estimate_downlink_airtime(MIN_PAYLOAD_BYTES);
-            let is_member = self.queue.get_round_time().is_some_and(|round_time| time - round_time < MEMBER_LIFETIME);
-            let max_queue = if is_member { MAX_MEMBER_QUEUE } else { MAX_DOWNLINK_QUEUE };
+            let airtime = self.estimate_downlink_airtime(self.estimate_next_bytes());
+            let max_queue = if self.queue.is_member(time) { MAX_MEMBER_QUEUE } else { MAX_DOWNLINK_QUEUE };
             self.link.socket.link_state.lock().find_downlink_time(time, self.queue.get_cell(), airtime, max_queue)
         }
+    }
+
+    /// Returns about the size of the next packet. Most are far shorter than the guard of a slot.
+    fn estimate_next_bytes(&self) -> usize {
+        let packet = self.session.channel.outgoing_packets.front();
+        let channel_bytes = packet.map_or_else(|| self.queue.count_group_bytes(), |packet| packet.estimate_bytes());
+        let byte_count = (OVERHEAD_BYTES + channel_bytes).max(self.queue.get_first_held_size().unwrap_or_default());
+        FRAME_OVERHEAD_BYTES + byte_count.min(MIN_PAYLOAD_BYTES)
     }
 
     fn estimate_downlink_airtime(&self, byte_count: usize) -> Duration {
@@ -87,13 +93,17 @@ impl Exchange {
     }
 
     /// A device learns the rest of its gate's state from the advice.
-    fn update_gate(&self) {
+    fn update_gate(&mut self, now: Instant) {
+        let (is_member, timer) = (self.queue.is_member(now), &mut self.session.channel.timer);
         if self.sends_advice {
             let has_frame = self.link.socket.link_state.lock().get_service_frame().is_some();
-            let (cost, mut gate) = (self.rate.cost, self.queue.gate.lock());
-            (gate.cost, gate.holds_datagrams) = (cost, has_frame);
+            let mut gate = self.queue.gate.lock();
+            (gate.cost, gate.holds_datagrams) = (self.rate.cost, has_frame);
+            timer.is_urgent = is_member && has_frame;
         } else {
-            self.queue.gate.lock().retry_count = self.session.channel.timer.retry_count();
+            let mut gate = self.queue.gate.lock();
+            (gate.retry_count, gate.is_member) = (timer.retry_count(), is_member);
+            timer.is_urgent = gate.is_exempt();
         }
     }
 
@@ -103,9 +113,8 @@ impl Exchange {
     }
 
     pub(super) fn send_due_packets(&mut self, now: Instant) -> Result<(), ExchangeFailure> {
-        self.update_gate();
+        self.update_gate(now);
         if self.queue.take_advice_request() && self.sends_advice {
-            self.peer_clock.forget_history();
             self.send_advice(now, None)?;
         }
         if let Some(airtime) = self.queue.take_turn_airtime() {
@@ -207,7 +216,7 @@ impl Exchange {
         if self.session.channel.outgoing_packets.is_empty() {
             self.fill_channel(now, has_group)?;
         }
-        self.update_gate();
+        self.update_gate(now);
         if self.queue.gate.lock().is_restrictive(now)
             || advice.is_some_and(|advice| advice.spacing_ms > 0 && advice.turn.is_none())
         {
@@ -237,12 +246,11 @@ impl Exchange {
 
     pub(super) fn create_advice(&mut self, now: Instant) -> GateAdvice {
         let (turn_start, mut link_state) = (self.queue.get_turn_start(), self.link.socket.link_state.lock());
-        let cost = self.rate.cost.unwrap_or(ByteCost::MIN);
         let (advice, reply_delay) = link_state.create_advice(
             now,
             self.queue.get_cell(),
             &self.peer_clock,
-            cost,
+            self.rate.cost,
             turn_start,
             &mut self.reply_slot,
         );
@@ -259,7 +267,8 @@ impl Exchange {
                 || !self.link.socket.link_state.lock().policy.spacing.is_zero();
             let interval = if has_hidden_stations { HIDDEN_KEEP_ALIVE_RETRY_COUNT } else { KEEP_ALIVE_RETRY_COUNT };
             // The retries of a hidden station are closer together.
-            let max_count = MAX_RETRY_COUNT * if self.session.channel.timer.hidden_pace.is_some() { 2 } else { 1 };
+            let timer = &self.session.channel.timer;
+            let max_count = MAX_RETRY_COUNT * if timer.hidden_pace.is_some() || timer.is_urgent { 2 } else { 1 };
             match self.session.channel.timer.retry_count() {
                 count if count >= max_count => return Err(ExchangeFailure::Unanswered),
                 count if count.is_multiple_of(interval) => send_keep_alive(&self.link.connection),

@@ -6,14 +6,23 @@ use pallas_wire::airtime::Frame;
 use pallas_wire::time::Instant;
 
 use super::{AirtimeScheduler, TurnRequest};
+use crate::link::MIN_CROWDED_DEVICES;
 
 /// While a server restores, few packets belong to no turn.
-const RESTORE_FRAME: Frame = Frame { period: Duration::from_millis(500), window: Duration::from_millis(12) };
+const RESTORE_FRAME: Frame =
+    Frame { period: Duration::from_millis(500), window: Duration::from_millis(12), slow_window: Duration::ZERO };
 const SLOW_RESTORE_FRAME: Frame = Frame { window: Duration::from_millis(22), ..RESTORE_FRAME };
 /// In service, only hidden stations need frames, because they double the time to saved.
-const SERVICE_FRAME: Frame = Frame { period: Duration::from_millis(100), window: Duration::from_millis(50) };
+const SERVICE_FRAME: Frame =
+    Frame { period: Duration::from_millis(100), window: Duration::from_millis(50), slow_window: Duration::ZERO };
 /// The radio of a slow device repeats a packet for up to 50 ms, which must end between the window and the slots.
-const SLOW_SERVICE_FRAME: Frame = Frame { period: Duration::from_millis(200), window: Duration::from_millis(86) };
+const SLOW_SERVICE_FRAME: Frame = Frame {
+    period: Duration::from_millis(200),
+    window: Duration::from_millis(90),
+    slow_window: Duration::from_millis(45),
+};
+/// The fast devices of a large site need most of the window.
+const CROWDED_SLOW_SERVICE_FRAME: Frame = Frame { slow_window: Duration::from_millis(25), ..SLOW_SERVICE_FRAME };
 /// Radios repeat the last packets of a window for this long.
 const WINDOW_GUARD: Duration = Duration::from_millis(4);
 /// No turn starts if less time than this is left before a window.
@@ -35,6 +44,7 @@ impl AirtimeScheduler {
             (true, false) => RESTORE_FRAME,
             (true, true) => SLOW_RESTORE_FRAME,
             (false, false) => SERVICE_FRAME,
+            (false, true) if self.devices.len() >= MIN_CROWDED_DEVICES => CROWDED_SLOW_SERVICE_FRAME,
             (false, true) => SLOW_SERVICE_FRAME,
         };
         (is_gated && (self.is_restoring || self.has_hidden_stations)).then_some(frame)
