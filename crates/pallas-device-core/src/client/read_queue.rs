@@ -1,12 +1,13 @@
 //! Decides when reads are transmitted, so that their answers do not queue up on a link that is too slow for them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use pallas_wire::client_message::{ClientRequest, ReadRequest};
 use pallas_wire::query::Query;
 use pallas_wire::time::Instant;
 
+use super::reads::Purpose;
 use crate::ReadId;
 
 /// An answer of this size that takes this long shows that the device's own answers fill its link.
@@ -21,6 +22,8 @@ pub(super) struct ReadQueue {
     waiting: Vec<(ReadRequest, bool)>,
     /// The queries of apps that have left `waiting` and have no reply, with the time of each one's transmission.
     in_flight: BTreeMap<ReadId, Option<Instant>>,
+    /// The reads without a reply that fetch a record for the query of an app.
+    fetch_ids: BTreeSet<ReadId>,
     /// The limit on those of `in_flight` that are not overdue, from a slow answer until no query waits.
     window: Option<usize>,
     /// The transmitted reads that have timed out, until their replies arrive. The same query is not sent meanwhile.
@@ -28,11 +31,13 @@ pub(super) struct ReadQueue {
 }
 
 impl ReadQueue {
-    pub fn push_request(&mut self, request: ReadRequest, is_app_query: bool) {
-        self.waiting.push((request, is_app_query));
+    pub fn push_request(&mut self, request: ReadRequest, purpose: Purpose) {
+        self.fetch_ids.extend(matches!(purpose, Purpose::Fetch(_)).then_some(ReadId(request.read_id)));
+        self.waiting.push((request, matches!(purpose, Purpose::App(_))));
     }
 
     pub fn cancel_read(&mut self, read_id: ReadId, query: Query) {
+        self.fetch_ids.remove(&read_id);
         if self.waiting.extract_if(.., |(request, _)| request.read_id == read_id.0).count() == 0 {
             self.overdue.insert(read_id, query);
         }
@@ -66,6 +71,10 @@ impl ReadQueue {
             }
         }
         requests[start_index..].reverse();
+        // A pace sends the last reads first. Newer queries must not starve the fetches that complete an older one.
+        requests.sort_by_key(
+            |request| matches!(request, ClientRequest::Read(read) if self.fetch_ids.contains(&ReadId(read.read_id))),
+        );
         self.window.take_if(|_| self.waiting.is_empty() && self.in_flight.is_empty());
     }
 
@@ -79,8 +88,31 @@ impl ReadQueue {
 
     pub fn record_reply(&mut self, now: Instant, read_id: ReadId, measure_bytes: impl FnOnce() -> usize) {
         self.overdue.remove(&read_id);
+        self.fetch_ids.remove(&read_id);
         let Some(transmission_time) = self.in_flight.remove(&read_id).flatten() else { return };
         let is_slow = now - transmission_time >= SLOW_ANSWER_DURATION && measure_bytes() > LARGE_ANSWER_BYTES;
         self.window = if is_slow { Some(1) } else { self.window.map(|window| window + 1) };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pallas_codec::entry::RecordKey;
+
+    use super::*;
+
+    #[test]
+    fn a_fetch_stays_ahead_of_the_queries_that_follow_it() {
+        let (mut queue, mut requests) = (ReadQueue::default(), Vec::new());
+        for (read_id, purpose) in
+            (1..).zip([Purpose::App(ReadId(0)), Purpose::Fetch(ReadId(0)), Purpose::App(ReadId(1))])
+        {
+            let query = Query::Get { key: RecordKey { collection: "patients".into(), id: read_id.to_string() } };
+            queue.push_request(ReadRequest { read_id, query, producers: Vec::new(), allow_stale: false }, purpose);
+            queue.update_requests(&mut requests);
+        }
+
+        let get_read_id = |request| if let ClientRequest::Read(read) = request { Some(read.read_id) } else { None };
+        assert_eq!(Vec::from_iter(requests.into_iter().filter_map(get_read_id)), [1, 3, 2]);
     }
 }

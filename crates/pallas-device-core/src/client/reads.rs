@@ -114,7 +114,7 @@ impl Client {
         if self.session.is_some() {
             let (query, producers) = (query.clone(), self.list_reported_producers());
             let request = ReadRequest { read_id: read_id.0, query, producers, allow_stale };
-            self.reads.queue.push_request(request, matches!(purpose, Purpose::App(_)));
+            self.reads.queue.push_request(request, purpose);
         }
         self.reads.sent.insert(read_id, SentRead { query, released_end_index: self.outbox.indexes().start, purpose });
         read_id

@@ -7,7 +7,7 @@ use pallas_codec::hash::Hash;
 use pallas_codec::keyring::KeyId;
 use pallas_wire::compatibility::FormatLevel;
 use pallas_wire::holder_message::HolderRequest;
-use pallas_wire::ids::{BatchPosition, LogPoint, Member};
+use pallas_wire::ids::{BatchPosition, Epoch, LogPoint, Member};
 use pallas_wire::stripe::HolderId;
 use pallas_wire::time::Instant;
 use pallas_wire::write::AdmittedWrite;
@@ -70,6 +70,8 @@ pub(super) struct SharedState {
     /// The restored content that a forced recovery has left without a margin, with the batch that names it, until the seal.
     pub weak_content: Vec<(BatchPosition, Hash)>,
     pub quarantine: Quarantine,
+    /// The epoch of the last forced recovery.
+    pub branch_start_epoch: Epoch,
     pub confirmations: Confirmations,
     next_job: JobId,
     next_request_id: u64,
@@ -131,6 +133,7 @@ impl SharedState {
             erasure_writes: Vec::new(),
             weak_content: Vec::new(),
             quarantine: Quarantine::default(),
+            branch_start_epoch: Epoch::default(),
             confirmations: Confirmations::default(),
             next_job: first_job,
             next_request_id: 0,

@@ -557,6 +557,7 @@ impl Archive {
     pub fn set_register_value(&mut self, value: &RegisterValue) {
         self.state.is_readiness_outdated = true;
         self.state.quarantine.branches.clone_from(&value.branches);
+        self.state.branch_start_epoch = value.loss_reports.last().map(|report| report.epoch).unwrap_or_default();
         self.state.quorum_needs = readiness::list_quorum_needs(value);
         self.state.format_level = value.membership.format_level;
         self.state.key_id = value.membership.get_key_id();

@@ -3,7 +3,9 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use pallas_wire::holder_message::HolderRequest;
 use pallas_wire::ids::BatchPosition;
+use pallas_wire::message::ServerBody;
 use pallas_wire::quorum::Ensemble;
 use pallas_wire::register::Extent;
 use pallas_wire::simulation::{Mutation, RareState};
@@ -22,6 +24,8 @@ const SLOW_RESTORE_DELAY: Duration = Duration::from_secs(150);
 const BLOCKED_RESTORE_DELAY: Duration = Duration::from_secs(10);
 /// A member must have this multiple of its fragments free, so that a copy never takes the space of the seal.
 const FREE_SPACE_FACTOR: u64 = 4;
+/// A delayed report of a full store can replace a newer one, so a copy that lacks space asks again at this interval.
+const CAPACITY_POLL_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Sends the batches of a copy in turns. Beside the bursts of the pull, both would lose much to collisions.
 #[derive(Debug, Default)]
@@ -30,6 +34,7 @@ pub(super) struct CopyTurns {
     /// Each with its last batch.
     running: VecDeque<(TurnId, BatchPosition)>,
     pub retry_time: Option<Instant>,
+    next_capacity_poll_time: Instant,
 }
 
 impl CopyTurns {
@@ -72,9 +77,17 @@ impl Leadership {
         if !self.proposer.is_idle() {
             return;
         }
-        if self.tail_copy.is_none() && self.needs_tail_copy(context, tail, replicator.extent()) {
-            let extent = self.reconfiguration.create_extent(&self.roster, replicator.extent().ensemble.clone(), sealed);
-            (self.tail_copy, self.copy_turns) = (Some(Replicator::new(extent, sealed)), CopyTurns::default());
+        if self.tail_copy.is_none() && self.needs_tail_copy(context, tail) {
+            let ensemble = &replicator.extent().ensemble;
+            if self.has_space_for_copy(context, ensemble, &tail.batches) {
+                let extent = self.reconfiguration.create_extent(&self.roster, ensemble.clone(), sealed);
+                (self.tail_copy, self.copy_turns) = (Some(Replicator::new(extent, sealed)), CopyTurns::default());
+            } else if context.now >= self.copy_turns.next_capacity_poll_time {
+                self.copy_turns.next_capacity_poll_time = context.now + CAPACITY_POLL_INTERVAL;
+                for &member in &ensemble.members {
+                    self.roster.send_body(context, member, ServerBody::Holder(HolderRequest::ReportCapacity));
+                }
+            }
         }
         let Some(copy) = &mut self.tail_copy else { return };
         while copy.pop_saved_batch().is_some() {}
@@ -95,7 +108,7 @@ impl Leadership {
             .propose(context, &self.roster, Change::Ensemble, |value| value.extents = vec![copy.extent().clone()]);
     }
 
-    fn needs_tail_copy(&self, context: &Context, tail: &RecoveredTail, Extent { ensemble, .. }: &Extent) -> bool {
+    fn needs_tail_copy(&self, context: &Context, tail: &RecoveredTail) -> bool {
         let delay = if context.is_restore_blocked() { BLOCKED_RESTORE_DELAY } else { SLOW_RESTORE_DELAY };
         if context.now - self.tail_copied_at < delay || tail.batches.is_empty() || Mutation::NoTailCopy.is_enabled() {
             return false;
@@ -111,8 +124,7 @@ impl Leadership {
                 && extent.end.is_some_and(|end| end.batch > tail.placed_end.batch || !has_listed_holders)
                 && extent.ensemble.write_quorum < extent.ensemble.get_min_holder_count() + absent_count
         };
-        (tail.needs_seal || self.value().extents.iter().any(lacks_holders))
-            && self.has_space_for_copy(context, ensemble, &tail.batches)
+        tail.needs_seal || self.value().extents.iter().any(lacks_holders)
     }
 
     pub(super) fn has_space_for_copy(&self, context: &Context, ensemble: &Ensemble, batches: &[LoggedBatch]) -> bool {

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use pallas_codec::entry::WriteId;
+use pallas_wire::content::MIN_UNPACKED_CHUNK_BYTES;
 use pallas_wire::write::{AdmittedWrite, compute_content_segment_bytes};
 
 use super::allowance::Demand;
@@ -76,13 +77,15 @@ impl OfferedWrite {
 
     pub fn get_demand(&self, source: Source) -> Demand {
         let byte_count = self.chunk_data.as_ref().map_or_else(|| self.admitted.write.size_bytes(), Bytes::len);
+        let content_size = self.content.as_ref().map(|pending| pending.chunk.value.len());
+        // A seal may pack small content again, so its size is reserved. Larger content needs no further space.
+        let is_packed = content_size.is_some_and(|size| size < MIN_UNPACKED_CHUNK_BYTES);
         let space_use = match source {
             Source::Erasure => SpaceUse::Erasure,
-            _ if self.admitted.write.is_bulk() => SpaceUse::Bulk,
+            _ if is_packed || self.admitted.write.is_bulk() => SpaceUse::Bulk,
             _ => SpaceUse::Record,
         };
-        let content_bytes =
-            self.content.as_ref().map_or(0, |pending| compute_content_segment_bytes(pending.chunk.value.len()));
+        let content_bytes = content_size.map_or(0, compute_content_segment_bytes);
         Demand { batch_bytes: byte_count as u64, segment_bytes: self.segment_bytes + content_bytes, space_use }
     }
 }
@@ -156,10 +159,6 @@ impl OfferQueues {
             (self.unfetched_sources, self.fetching_sources) = Default::default();
             self.schedule_all();
         }
-    }
-
-    pub fn count_fetching_sources(&self) -> usize {
-        self.fetching_sources.len()
     }
 
     /// Returns the writes without records of each source that has no fetch yet. [`Self::finish_fetch`] must follow for each.
@@ -238,5 +237,26 @@ impl OfferQueues {
         self.fetching_sources.remove(&source);
         self.short_turns.retain(|scheduled| *scheduled != source);
         self.long_turns.retain(|scheduled| *scheduled != source);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pallas_codec::entry::ProducerId;
+    use pallas_wire::content::ContentChunk;
+    use pallas_wire::write::Write;
+
+    use super::*;
+
+    #[test]
+    fn a_write_whose_content_a_seal_may_pack_leaves_the_share_of_records() {
+        for (size, expected) in [(5_000, SpaceUse::Bulk), (MIN_UNPACKED_CHUNK_BYTES, SpaceUse::Record)] {
+            let id = WriteId { producer: ProducerId([1; 12]), sequence: 1 };
+            let write = Write { id, previous_producer_write: None, time_ms: 0, changes: Vec::new() };
+            let mut offered = OfferedWrite::new(AdmittedWrite::new(write, "".into()), false);
+            offered.content = Some(PendingChunk::new(ContentChunk { id: "".into(), value: vec![0; size].into() }));
+
+            assert_eq!(offered.get_demand(Source::Salvage).space_use, expected);
+        }
     }
 }

@@ -159,8 +159,15 @@ impl ArchiveMonitor {
             };
             // A salvage cannot read the stripe of an abandoned seal. It takes those writes from the tail.
             let is_abandoned = || self.manifests.values().all(|manifest| manifest.get_stripe(id.stripe).is_none());
+            // No manifest lists the content of an unsealed write.
+            let has_missing_write = || {
+                let mut named_stripes = history.uploads.named_stripes.iter();
+                named_stripes
+                    .any(|(&(_, write), stripe)| stripe.hash() == id.stripe && !history.is_logged(branch, write))
+            };
             let is_redundant = || {
                 history.get_entries(branch).iter().any(|entry| entry.key.collection == ERASURE_COLLECTION)
+                    && !has_missing_write()
                     && (self.stripe_entries.get(&id.stripe).is_some_and(|entries| entries.iter().all(is_salvaged))
                         || is_abandoned())
             };

@@ -53,7 +53,8 @@ impl StallMonitor {
             } => {
                 for write in request.list_writes() {
                     self.offers.insert((connection, write.id), (epoch, now));
-                    self.large_writes.extend(write.is_bulk().then_some((connection, write.id)));
+                    let is_bulk = write.is_bulk() || write.find_missing_content().is_some();
+                    self.large_writes.extend(is_bulk.then_some((connection, write.id)));
                     let chunk = write.changes.first().filter(|change| change.key.collection == CHUNK_COLLECTION);
                     self.chunk_ids.extend(chunk.map(|chunk| (write.id, chunk.key.id.clone())));
                 }

@@ -1,6 +1,7 @@
 //! The rules of saving, confirming and recovering batches.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
 
 use pallas_codec::entry::WriteId;
 use pallas_server_core::{Effect, EncryptedBatch, StoreEffect};
@@ -9,6 +10,7 @@ use pallas_wire::client_message::ClientRequest;
 use pallas_wire::ids::{BatchPosition, ConnectionId, Epoch, Member};
 use pallas_wire::message::{DeviceBody, DeviceMessage, ServerBody, ServerMessage};
 use pallas_wire::register::{Extent, ExtentId, RegisterValue};
+use pallas_wire::stripe::Stripe;
 
 use super::FAULT_BOUND;
 use super::register::RegisterMonitor;
@@ -32,6 +34,7 @@ struct EpochBatches {
     /// The batches with writes that have not been applied.
     unapplied: VecDeque<BatchPosition>,
     write_ids: BTreeMap<BatchPosition, Vec<WriteId>>,
+    content_stripes: BTreeMap<BatchPosition, Vec<Arc<Stripe>>>,
 }
 
 #[derive(Default)]
@@ -109,6 +112,21 @@ impl TailMonitor {
         write_ids.flatten().copied().collect()
     }
 
+    /// Iterates over the content that the batches of `extent` name which have k holders. A successor may keep such a
+    /// batch although no server has applied it, and then needs its content (rule A3).
+    pub fn iter_content_stripes<'a>(&'a self, extent: &'a Extent) -> impl Iterator<Item = &'a Stripe> {
+        let decodable = self
+            .iter_batches(extent.id)
+            .filter(|&(position, holders)| extent.contains(position) && holders.len() >= extent.ensemble.data_count);
+        // The batch may be the copy of an earlier epoch's (rule S6).
+        let find_stripes = |(position, _)| {
+            let epochs = self.batches.range(..=extent.id.epoch).rev();
+            let mut epochs = epochs.filter(|(epoch, _)| epoch.branch() == extent.id.epoch.branch());
+            epochs.find_map(|(_, batches)| batches.content_stripes.get(&position))
+        };
+        decodable.filter_map(find_stripes).flatten().map(Arc::as_ref)
+    }
+
     pub(super) fn observe_response(
         &mut self,
         environment: &mut Environment,
@@ -173,6 +191,9 @@ impl TailMonitor {
                     batches
                         .write_ids
                         .insert(batch.position, batch.writes.iter().map(|admitted| admitted.write.id).collect());
+                    let references = batch.writes.iter().filter_map(|admitted| admitted.content.as_ref());
+                    let stripes = references.map(|reference| reference.stripe.clone()).collect();
+                    batches.content_stripes.insert(batch.position, stripes);
                     batches.unapplied.extend(has_writes.then_some(batch.position));
                 }
             }

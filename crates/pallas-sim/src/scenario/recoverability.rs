@@ -32,7 +32,10 @@ impl<'a> Recoverability<'a> {
             && self.can_form_ensemble(devices)
             && self.monitor.register.iter_adoptable_values().all(|value| {
                 has_voter_quorum(&value.membership, is_present)
-                    && value.extents.iter().all(|extent| self.monitor.tail.can_recover(extent, is_present))
+                    && value.extents.iter().all(|extent| {
+                        self.monitor.tail.can_recover(extent, is_present)
+                            && self.can_decode_stripes(self.monitor.tail.iter_content_stripes(extent), devices)
+                    })
                     && self.can_restore_archive(value, devices)
                     && self.can_decode_stripes(self.history.iter_unsealed_content(value), devices)
             })

@@ -80,8 +80,7 @@ impl Branch {
     /// Returns whether this state had committed or abandoned the placement with `stamp`. A fragment of that placement
     /// then has no write that the state lacks.
     pub fn covers_stamp(&self, stamp: Stamp) -> bool {
-        stamp.epoch.branch() == self.version.epoch.branch()
-            && (stamp < self.archive.deletion_floor || stamp.epoch < self.version.epoch)
+        stamp.epoch.branch() == self.version.epoch.branch() && stamp < self.archive.deletion_floor
     }
 
     /// Returns whether this is a later state of the branch of `version`.

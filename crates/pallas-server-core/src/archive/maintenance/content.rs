@@ -176,9 +176,10 @@ impl ContentPlacer {
         stripes.map(|stripe| u64::from(stripe.content.size)).sum()
     }
 
-    /// Returns the oldest placement that stays unlisted in a manifest that seals the batch at `sealed` (rule D1).
-    pub(super) fn find_oldest_job(&self, sealed: BatchPosition) -> Option<JobId> {
-        self.unsealed.values().filter(|stripe| stripe.is_needed(sealed)).filter_map(|stripe| stripe.job).min()
+    /// Iterates over the placements that stay unlisted in a manifest that seals the batch at `sealed` (rule D1). That of an
+    /// earlier server is `None`.
+    pub(super) fn iter_unsealed_jobs(&self, sealed: BatchPosition) -> impl Iterator<Item = Option<JobId>> {
+        self.unsealed.values().filter(move |stripe| stripe.is_needed(sealed)).map(|stripe| stripe.job)
     }
 
     /// Copies the stripes that are still needed from `previous` into `committed`, whose pages do not list them. Returns

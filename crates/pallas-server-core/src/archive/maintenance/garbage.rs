@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use pallas_codec::hash::Hash;
 use pallas_wire::holder_message::HolderRequest;
-use pallas_wire::ids::Epoch;
 use pallas_wire::stripe::{FragmentId, FragmentLocation, HolderId, Stamp, Stripe};
 use pallas_wire::time::Instant;
 
@@ -60,8 +59,11 @@ impl<'a, IsLocal: Fn(Hash) -> bool> DeletionGuard<'a, IsLocal> {
 }
 
 /// The fragments of an absent device wait here for its return, so the size is bounded by what the devices hold.
+#[derive(Default)]
 pub(super) struct Garbage {
-    epoch: Epoch,
+    /// The floor of this server's deletions, from its first commit of a manifest. A seal may need the space of the
+    /// garbage, so it does not wait for unsealed content as the register's floor does.
+    pub floor: Option<Stamp>,
     /// Oldest first.
     by_holder: BTreeMap<HolderId, Vec<UnlistedFragment>>,
     next_burst_at: Option<Instant>,
@@ -71,16 +73,6 @@ pub(super) struct Garbage {
 }
 
 impl Garbage {
-    pub fn new(epoch: Epoch) -> Self {
-        Self {
-            epoch,
-            by_holder: BTreeMap::new(),
-            next_burst_at: None,
-            is_backlogged: false,
-            unconfirmed: BTreeMap::new(),
-        }
-    }
-
     /// Returns whether requests that are due are waiting for their burst.
     pub fn is_backlogged(&self) -> bool {
         self.is_backlogged
@@ -180,18 +172,17 @@ impl Garbage {
         }
     }
 
-    /// `manifest` and `floor` must be those of the last committed value.
+    /// `manifest` must be that of the last committed value.
     pub fn send_deletions(
         &mut self,
         context: &mut Context,
         manifest: &Manifest,
         arrivals: &Arrivals,
-        floor: Stamp,
         is_local: impl Fn(Hash) -> bool,
     ) {
-        if floor.epoch != self.epoch || !self.next_burst_at.is_some_and(|time| context.is_due(time)) {
+        let Some(floor) = self.floor.filter(|_| self.next_burst_at.is_some_and(|time| context.is_due(time))) else {
             return;
-        }
+        };
         let (mut remaining_count, mut guard) = (BURST_FRAGMENT_COUNT, DeletionGuard::new(manifest, is_local));
         for (&holder, fragments) in &mut self.by_holder {
             if remaining_count > 0 && is_deletion_due(context, arrivals, holder, fragments) {

@@ -132,7 +132,7 @@ impl Maintenance {
             manifest: restore.manifest,
             jobs: Jobs::new(Placer::new(epoch)),
             publisher,
-            garbage: Garbage::new(epoch),
+            garbage: Garbage::default(),
             arrivals: Arrivals::new(context),
             auditor,
             local_files: LocalFiles::new(context),
@@ -275,11 +275,12 @@ impl Maintenance {
             }
             HolderResponse::Inventory { start, fragments, next, .. } => {
                 let page = Inventory { holder, start, fragments, next };
+                let floor = self.garbage.floor.unwrap_or(self.root.deletion_floor);
                 let edits = self.auditor.on_inventory(
                     context,
                     &self.manifest,
                     &mut self.garbage,
-                    self.root.deletion_floor,
+                    floor,
                     self.stripe_states.create_local_filter(),
                     page,
                 );
@@ -458,7 +459,7 @@ impl Maintenance {
     }
 
     pub fn take_proposal(&mut self, context: &Context) -> Option<ArchiveRoot> {
-        self.publisher.take_proposal(context, &self.jobs, &self.content, self.epoch)
+        self.publisher.take_proposal(context, &self.jobs, &self.content, self.epoch, self.root.deletion_floor)
     }
 
     /// Returns the manifest of the outstanding proposal, or else the committed one.
@@ -467,7 +468,7 @@ impl Maintenance {
     }
 
     pub fn on_committed(&mut self, context: &mut Context) {
-        let Some(Commit { root, manifest, jobs }) = self.publisher.take_commit() else { return };
+        let Some(Commit { root, garbage_floor, manifest, jobs }) = self.publisher.take_commit() else { return };
         if root.sealed != self.root.sealed {
             self.sealer.on_sealed();
         }
@@ -478,11 +479,12 @@ impl Maintenance {
         let previous = std::mem::replace(&mut self.manifest, manifest);
         let unused_content = self.content.on_committed(&previous, &mut self.manifest, self.root.sealed.batch);
         context.state.ledger.stored_bytes += self.content.sum_unsealed_bytes(&self.manifest);
+        self.garbage.floor = Some(garbage_floor);
         self.garbage.add_unlisted(context, &previous, &self.manifest, jobs.last().copied());
         if !unused_content.is_empty() {
             self.garbage.expedite_deletions(&unused_content);
         }
-        self.auditor.on_committed(context, &self.manifest, self.root.deletion_floor);
+        self.auditor.on_committed(context, &self.manifest, garbage_floor);
         if self.rewriter.has_unsettled_markers() {
             let stripes = previous.iter_all_segments().flat_map(|segment| &segment.stripes);
             self.garbage.expedite_deletions(&stripes.copied().collect());
@@ -523,7 +525,7 @@ impl Maintenance {
         // A drill reads the fragments of an older manifest.
         if !self.drills.is_running() {
             let is_local = self.stripe_states.create_local_filter();
-            self.garbage.send_deletions(context, &self.manifest, &self.arrivals, self.root.deletion_floor, is_local);
+            self.garbage.send_deletions(context, &self.manifest, &self.arrivals, is_local);
         }
         if self.content.drop_unused_stripes(context, self.root.sealed.batch) {
             self.publisher.request_publication();
@@ -596,7 +598,8 @@ impl Maintenance {
             {
                 let excluded_positions = remote_positions.unwrap_or(&self.rewriter.waiting_positions);
                 self.rekeyer.start_step_if_due(context, &mut self.jobs, &self.manifest, excluded_positions, is_local);
-                self.merger.start_merge_if_due(context, &mut self.jobs, &self.manifest, excluded_positions);
+                let excluded_positions = excluded_positions | &self.rekeyer.reserved_positions;
+                self.merger.start_merge_if_due(context, &mut self.jobs, &self.manifest, &excluded_positions);
             }
         } else {
             self.repair_manifest_if_due(context);
@@ -628,7 +631,7 @@ impl Maintenance {
         if !self.manifest.staged_segments.is_empty() && !self.publisher.has_staging_edits() && is_space_needed() {
             self.publisher.queue_edits(None, self.merger.drop_staged_segments(context, &self.manifest));
         }
-        if self.root.deletion_floor.epoch != self.epoch {
+        if self.garbage.floor.is_none() {
             self.publisher.start_floor_publication(&self.manifest, self.root.sealed);
         } else if context.state.space.is_some_and(|space| space.shortage.is_some()) {
             self.auditor.suspect_all_once(context);

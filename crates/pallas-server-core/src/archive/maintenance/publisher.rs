@@ -47,6 +47,7 @@ enum Step {
     Ready,
     Proposed {
         deletion_floor: Stamp,
+        garbage_floor: Stamp,
     },
 }
 
@@ -69,6 +70,8 @@ struct UnplacedPages {
 
 pub(super) struct Commit {
     pub root: ArchiveRoot,
+    /// The deletion floor without the placements of unsealed content, which this server lists in memory (rule D2).
+    pub garbage_floor: Stamp,
     pub manifest: Manifest,
     /// The jobs whose placements are now all listed. The last placed the root.
     pub jobs: Vec<JobId>,
@@ -262,27 +265,32 @@ impl Publisher {
         jobs: &Jobs,
         content: &ContentPlacer,
         epoch: Epoch,
+        previous_floor: Stamp,
     ) -> Option<ArchiveRoot> {
         let publication = self.current.as_mut().filter(|publication| publication.step == Step::Ready)?;
         let oldest_job = jobs
             .find_oldest_unfinished(&publication.list_completed_jobs(self.queued.as_deref()))
-            .into_iter()
-            .chain(content.find_oldest_job(publication.sealed.batch))
-            .fold(context.next_job(), JobId::min);
+            .unwrap_or(context.next_job());
         let placement = if Mutation::NoDeletionFloor.is_enabled() { u64::MAX } else { oldest_job.0 };
-        let deletion_floor = Stamp { epoch, placement };
-        publication.step = Step::Proposed { deletion_floor };
+        let garbage_floor = Stamp { epoch, placement };
+        // The stamps of the content that an earlier server has placed are unknown, but the floor has not passed them.
+        let inherited_floor = previous_floor.max(Stamp { epoch: context.state.branch_start_epoch, placement: 0 });
+        let content_floors = content
+            .iter_unsealed_jobs(publication.sealed.batch)
+            .map(|job| job.map_or(inherited_floor, |job| Stamp { epoch, placement: job.0 }));
+        let deletion_floor = content_floors.fold(garbage_floor, Stamp::min);
+        publication.step = Step::Proposed { deletion_floor, garbage_floor };
         Some(publication.create_root(deletion_floor))
     }
 
     /// Takes the proposed publication, once its value is committed.
     pub fn take_commit(&mut self) -> Option<Commit> {
-        let Step::Proposed { deletion_floor } = self.current.as_ref()?.step else { return None };
+        let Step::Proposed { deletion_floor, garbage_floor } = self.current.as_ref()?.step else { return None };
         let publication = self.current.take()?;
         let root = publication.create_root(deletion_floor);
         let jobs = publication.list_completed_jobs(self.queued.as_deref());
         self.edit_limit = None;
-        Some(Commit { root, manifest: publication.manifest, jobs })
+        Some(Commit { root, garbage_floor, manifest: publication.manifest, jobs })
     }
 }
 

@@ -60,6 +60,12 @@ pub(in crate::archive) struct Rekeyer {
     next_replacement_at: Instant,
     /// Since when a staged segment has contained an outdated one.
     staged_since: Option<Instant>,
+    /// Whether a step has waited for holders that are full. The later steps of this key do not wait again.
+    has_awaited_full_holders: bool,
+    /// Whether a merge has been dropped for a step.
+    has_dropped_merge: bool,
+    /// From then on, the first position of each outdated segment. No merge takes those.
+    pub reserved_positions: BTreeSet<WritePosition>,
     /// Whether the next commit ends such a wait. A step then starts before a dropped merge can start again.
     is_resolving: bool,
     /// The job of the last step.
@@ -146,9 +152,15 @@ impl Rekeyer {
         self.progress = RekeyProgress { remaining_bytes: Some(remaining_bytes), is_complete };
         self.is_step_due = !is_complete && self.step_job.is_none_or(|job| jobs.get_kind(job).is_none());
         self.resolve_overdue_segments(context, jobs, publisher, manifest);
+        let reserved = manifest.segments.iter().filter(|segment| self.has_dropped_merge && self.is_outdated(segment));
+        self.reserved_positions = reserved.map(|segment| *segment.positions.start()).collect();
         if context.now >= self.next_replacement_at {
             self.replace_metadata(context, publisher, manifest);
         }
+    }
+
+    fn is_outdated(&self, segment: &Segment) -> bool {
+        segment.stripes.iter().any(|hash| self.outdated_stripes.contains(hash))
     }
 
     /// Drops the merges that keep outdated segments busy, and promotes the steps that lack only holders which are full.
@@ -159,14 +171,15 @@ impl Rekeyer {
         publisher: &mut Publisher,
         manifest: &Manifest,
     ) {
-        let is_outdated = |input: &Segment| input.stripes.iter().any(|hash| self.outdated_stripes.contains(hash));
         let blocking = Vec::from_iter(manifest.staged_segments.iter().filter(|staged| {
-            !staged.is_erasure && manifest.segments.iter().any(|input| staged.contains(input) && is_outdated(input))
+            !staged.is_erasure
+                && manifest.segments.iter().any(|input| staged.contains(input) && self.is_outdated(input))
         }));
         self.staged_since = blocking.first().map(|_| self.staged_since.unwrap_or(context.now));
         let timeout = context.config.scan_interval * MAX_AWAITED_SCANS;
+        let is_overdue = self.staged_since.is_some_and(|time| context.now - time >= timeout);
         // A repair could still widen the replaced stripes.
-        if self.staged_since.is_none_or(|time| context.now - time < timeout)
+        if !(is_overdue || self.has_awaited_full_holders)
             || jobs.has_unfinished(JobKind::Repair)
             || !publisher.is_idle()
         {
@@ -175,12 +188,15 @@ impl Rekeyer {
         let resolve_segment = |staged: &Segment| {
             let positions = staged.positions.clone();
             if manifest.segments.iter().all(|input| input.positions != positions) {
-                return Some(Edit::Unstage(positions));
+                return is_overdue.then_some(Edit::Unstage(positions));
             }
             is_rewrite_final(context, manifest, staged, manifest.iter_built_stripes(staged))
                 .then_some(Edit::Promote(positions))
         };
-        publisher.queue_edits(None, blocking.into_iter().filter_map(resolve_segment).collect());
+        let edits = Vec::from_iter(blocking.into_iter().filter_map(resolve_segment));
+        self.has_awaited_full_holders |= edits.iter().any(|edit| matches!(edit, Edit::Promote(_)));
+        self.has_dropped_merge |= edits.iter().any(|edit| matches!(edit, Edit::Unstage(_)));
+        publisher.queue_edits(None, edits);
         self.is_resolving = !publisher.is_idle();
     }
 

@@ -55,7 +55,7 @@ pub(super) fn is_start_blocked_by_space(context: &Context, manifest: &Manifest) 
 }
 
 /// Returns whether `result` is a rewrite that waiting cannot widen: no holder of a replaced stripe is absent, and the
-/// new ones of its `stripes` lack only devices that are full. Those have space once their old fragments are deleted.
+/// new ones of its `stripes` lack only devices that are nearly full. Those have space once their old fragments are deleted.
 pub(super) fn is_rewrite_final<'a>(
     context: &Context,
     manifest: &Manifest,
@@ -72,11 +72,15 @@ pub(super) fn is_rewrite_final<'a>(
     let replaced = old_hashes.difference(&new_hashes).filter_map(|&&hash| manifest.get_stripe(hash));
     let has_absent_shift = planner.count_long_absent_holders(replaced.clone().map(Arc::as_ref)) > FAULT_BOUND;
     let required_durability = find_required_durability(manifest, &planner, result).filter(|_| has_absent_shift);
+    // Repair gives the last space of a device to more urgent stripes.
+    let devices = context.compute_balances(manifest).devices;
+    let full_holders = devices.iter().filter(|device| device.get_available_bytes(SpaceUse::Spread) == 0);
+    let full_holders = BTreeSet::from_iter(full_holders.map(|device| device.holder));
     !replaced.flat_map(|stripe| &stripe.locations).any(|location| is_absent(location.holder))
         && stripes.filter(|stripe| !old_hashes.contains(&stripe.hash())).all(|stripe| {
             stripe.is_placed()
                 && required_durability.is_none_or(|required| planner.measure_durability(stripe).may_replace(required))
-                && planner.plan_additions(stripe, SpaceUse::Surplus, &BTreeSet::new()).is_empty()
+                && planner.plan_additions(stripe, SpaceUse::Surplus, &full_holders).is_empty()
         })
 }
 

@@ -18,6 +18,10 @@ fn parse_number(value: &[u8]) -> Option<u64> {
     serde_json::from_slice::<serde_json::Map<_, _>>(value).ok()?.values().next()?.as_u64()
 }
 
+fn is_edit(entry: &LogEntry) -> bool {
+    matches!(entry.operation, Operation::Patch | Operation::Increment)
+}
+
 /// Returns whether `number` is the value of one of `entries` plus some of their increments.
 fn is_derivable(entries: &[&LogEntry], number: u64) -> bool {
     let (increments, bases): (Vec<&LogEntry>, _) =
@@ -79,8 +83,7 @@ impl History {
         }
         let mut originals = log.iter().filter(|other| other.key == entry.key);
         let original = originals.find(|other| derive_write_id(other.write_id, &entry.key) == id);
-        let is_edit_without_effect =
-            matches!(entry.operation, Operation::Patch | Operation::Increment) && !entry.outcome.is_effective();
+        let is_edit_without_effect = is_edit(entry) && !entry.outcome.is_effective();
         let original =
             original.filter(|original| original.value.is_empty() || is_erased(log, original) || is_edit_without_effect);
         let Some((&original_id, write)) = original.and_then(|entry| self.writes.get_key_value(&entry.write_id)) else {
@@ -136,15 +139,24 @@ impl History {
             });
             let mut sources = list_intact_entries(log, log.len(), key);
             let covered = Vec::from_iter(sources.iter().copied().filter(|entry| self.may_be_covered(branch, entry)));
+            let is_own = |entry: &LogEntry| entry.outcome.is_effective() && self.is_own_write(branch, entry.write_id);
+            // An edit of an erased value is listed again as a conflict.
+            let is_listed_again = |entry: &LogEntry| self.is_logged(branch, derive_write_id(entry.write_id, key));
             let keeps_own_writes = |sources: &[&LogEntry]| {
-                let is_own =
-                    |entry: &LogEntry| entry.outcome.is_effective() && self.is_own_write(branch, entry.write_id);
-                let own = Vec::from_iter(sources.iter().filter(|entry| is_own(entry)));
-                let is_replaced = own.iter().any(|entry| matches!(entry.operation, Operation::Put | Operation::Delete));
-                // An edit of an erased value is listed again as a conflict.
-                let is_listed_again = |entry: &&&LogEntry| self.is_logged(branch, derive_write_id(entry.write_id, key));
-                own.is_empty() || before == after || !is_replaced && own.iter().all(is_listed_again)
+                let mut own = sources.iter().filter(|entry| is_own(entry));
+                before == after || own.all(|entry| is_edit(entry) && is_listed_again(entry))
             };
+            // The correction may restore the last own `put`, without the later edits of a covered author.
+            let own = Vec::from_iter(sources.iter().copied().filter(|entry| is_own(entry)));
+            let later = own.iter().rev().take_while(|entry| is_edit(entry)).filter(|edit| !is_listed_again(edit));
+            let last_put = own.iter().rfind(|entry| !is_edit(entry)).filter(|entry| entry.operation == Operation::Put);
+            if before != after
+                && last_put.is_some_and(|put| after.is_some() && parse_number(&put.value) == after)
+                && later.clone().all(|edit| covered.contains(edit))
+            {
+                replaced_positions.extend(later.map(|edit| (branch, edit.position)));
+                continue;
+            }
             let (mut is_kept, mut replaced_put) = (keeps_own_writes(&sources), None);
             // Up to a later creation, the own writes lose their effect: also an informed edit has no record then.
             for entry in covered {
