@@ -4,11 +4,14 @@
 
 use std::path::PathBuf;
 use std::process::Command;
+use std::sync::mpsc::{self, Sender, TryRecvError};
+use std::thread::JoinHandle;
 
+use reqwest::blocking::{Client, Response};
 use serde_json::{Value, json};
 
 use crate::compatibility::StoredSite;
-use crate::harness::{Node, Site, wait_until};
+use crate::harness::{Node, Site, wait_for_value, wait_until};
 
 const DEVICE_COUNT: usize = 8;
 /// The devices of the current release that format level 5 needs.
@@ -84,6 +87,92 @@ impl MixedSite {
             self.saved_keys.iter().for_each(|key| assert_eq!(device.read_confirmed(key), create_value(key)));
         }
     }
+}
+
+/// An app that increments `stock/ors` without a pause, and repeats each request that a restart of its device interrupts.
+struct Writer {
+    /// The thread ends when this is dropped.
+    stop_sender: Sender<()>,
+    thread: JoinHandle<Vec<Value>>,
+}
+
+impl Writer {
+    fn start(device: &Node) -> Self {
+        let url = format!("http://{}/v1/records/stock/ors/increment?wait=saved&timeout_ms=200", device.http_address);
+        let token = std::fs::read_to_string(device.data_directory.join("http-token")).unwrap();
+        let (stop_sender, stop_receiver) = mpsc::channel();
+        let thread = std::thread::spawn(move || {
+            let client = Client::builder().no_proxy().build().unwrap();
+            let mut write_ids = Vec::new();
+            while stop_receiver.try_recv() == Err(TryRecvError::Empty) {
+                let mut write: Value = wait_for_value(&format!("POST {url} succeeds"), || {
+                    let request = client.post(&url).bearer_auth(token.trim()).json(&json!({"count": 1}));
+                    let response = request.header("Idempotency-Key", write_ids.len()).send();
+                    response.and_then(Response::error_for_status).and_then(Response::json).ok()
+                });
+                write_ids.push(write["write_id"].take());
+            }
+            write_ids
+        });
+        Self { stop_sender, thread }
+    }
+
+    /// Returns the ids of the accepted writes, in order.
+    fn stop(self) -> Vec<Value> {
+        drop(self.stop_sender);
+        self.thread.join().unwrap()
+    }
+}
+
+fn list_changes(device: &Node, collection: &str) -> Vec<Value> {
+    let (mut changes, mut after) = (Vec::new(), json!(0));
+    while !after.is_null() {
+        let (_, mut page) = device.retry_get(&format!("/v1/changes?collection={collection}&limit=1000&after={after}"));
+        changes.append(page["items"].as_array_mut().unwrap());
+        after = page["next"].take();
+    }
+    changes
+}
+
+#[test]
+#[ignore = "needs PALLAS_PREVIOUS"]
+fn a_site_upgrades_one_node_at_a_time_under_load_with_a_rebuild_at_each_step() {
+    use Release::{Current, Previous};
+    let (mut site, mut server) = MixedSite::start(Previous, Previous);
+    let photo = Vec::from_iter((0..20_000_u32).flat_map(|index| index.wrapping_mul(0x9E37_79B9).to_le_bytes()));
+    let mut photo_keys = Vec::new();
+    let mut rebuild_server = |site: &mut MixedSite, server: &mut Node, release| {
+        let key = format!("scans/{}/attachments/photo", photo_keys.len());
+        site.devices[photo_keys.len() % DEVICE_COUNT].save_attachment(&key, photo.clone());
+        photo_keys.push(key);
+        server.kill();
+        std::fs::remove_dir_all(&server.data_directory).unwrap();
+        restart_node(server, release);
+        site.save_and_read_records();
+        photo_keys.iter().for_each(|key| assert!(site.devices[0].read_attachment(key).unwrap() == photo, "{key}"));
+    };
+    site.devices[0].save_write("PUT", "stock/ors", &json!({"count": 0}));
+    let writers = Vec::from_iter(site.devices.iter().map(Writer::start));
+
+    for index in 0..DEVICE_COUNT {
+        restart_node(&mut site.devices[index], Current);
+        rebuild_server(&mut site, &mut server, [Current, Previous][index % 2]);
+    }
+    restart_node(&mut server, Current);
+    site.save_and_read_records();
+    rebuild_server(&mut site, &mut server, Current);
+    site.site.run_command("site upgrade --data-dir primary --yes");
+    rebuild_server(&mut site, &mut server, Current);
+
+    let write_ids = Vec::from_iter(writers.into_iter().map(Writer::stop));
+    site.save_and_read_records();
+    assert_eq!(server.get_status()["releases"]["format_level"], 5);
+    let changes = list_changes(&site.devices[0], "stock");
+    for (device, expected_ids) in site.devices.iter().zip(&write_ids) {
+        let increments = changes[1..].iter().filter(|change| change["device"] == device.name);
+        assert_eq!(Vec::from_iter(increments.map(|change| change["write_id"].clone())), *expected_ids);
+    }
+    assert_eq!(site.devices[0].read_confirmed("stock/ors"), json!({"count": write_ids.concat().len()}));
 }
 
 #[test]
