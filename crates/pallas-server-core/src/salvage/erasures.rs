@@ -228,9 +228,15 @@ impl Replay {
     pub(super) fn remove_erased_changes(&self, salvaged: &mut SalvagedWrite) -> bool {
         let flags = self.list_erased_changes(salvaged);
         let SalvagedWrite { admitted, origins, .. } = salvaged;
+        // The branch erases the parts of an upload, and keeps its descriptor if the name has been used again.
+        let deletions = admitted.write.changes.iter().filter(|change| change.operation == Operation::Delete);
+        let deleted_keys = BTreeSet::from_iter(deletions.map(|change| change.key.clone()));
         for ((change, origin), &is_erased) in admitted.write.changes.iter_mut().zip(&*origins).zip(&flags) {
+            let upload = Attachment::parse(&change.key, &change.value).map(|upload| upload.create_progress_key());
+            let is_upload_erased = upload.is_some_and(|upload| deleted_keys.contains(&upload))
+                || self.erasures.filter.is_erased_upload_part(change);
             // An erased upload still replaces the attachment before it.
-            if is_erased || self.is_erased_alone(origin.rank) || self.erasures.filter.is_erased_upload_part(change) {
+            if is_erased || is_upload_erased || self.is_erased_alone(origin.rank) {
                 *change = Change::new(change.key.clone(), Operation::Delete, "");
             }
         }

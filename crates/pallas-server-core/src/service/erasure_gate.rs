@@ -2,16 +2,17 @@
 //!
 //! A write to an erased record takes effect only if its author knew of the erasure. The envelope says that.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use pallas_codec::entry::{Outcome, WriteId, WritePosition};
+use pallas_codec::entry::{Outcome, RecordKey, WriteId, WritePosition};
 use pallas_model::erasure::{Erasure, ErasureIndex, WriteFilter};
 use pallas_wire::attachment::is_progress_key;
 use pallas_wire::client_message::{ClientReply, NEXT_WRITE_PRODUCER};
+use pallas_wire::collection::{ATTACHMENT_COLLECTION, PLACEHOLDER_COLLECTION};
 use pallas_wire::erasure::{BranchPosition, ErasureMarker, is_marker_write};
 use pallas_wire::ids::ConnectionId;
 use pallas_wire::simulation::{Mutation, RareState};
-use pallas_wire::write::{AdmittedWrite, Authorization, Change, Receipt, Rules, Write};
+use pallas_wire::write::{AdmittedWrite, Authorization, Change, Receipt, Rules, UNMATCHED_VERSION, Write};
 
 use super::Service;
 use crate::annotation::is_generated_by_salvage;
@@ -62,6 +63,8 @@ pub struct ErasureGate {
     pub planned_position: WritePosition,
     /// The admitted writes to the collection of markers that have no receipt yet, in order.
     unapplied_writes: Vec<Write>,
+    /// The descriptors and placeholders that have been put for a record after its erasure.
+    reused_keys: BTreeSet<RecordKey>,
     confirmations: BTreeMap<ConnectionId, Confirmation>,
     pub pending_questions: Vec<(ConnectionId, ClientReply)>,
 }
@@ -117,9 +120,10 @@ impl ErasureGate {
     pub fn filter_write(&mut self, source: Source, admitted: &mut AdmittedWrite, knowledge: Option<Knowledge>) -> bool {
         let (id, time_ms) = (admitted.write.id, admitted.write.time_ms);
         if is_marker_write(&admitted.write) && !admitted.is_refused() {
+            let is_rejected = source == Source::Erasure && self.reject_outdated_survey(&mut admitted.write);
             insert_marker(&mut self.filter.index, &admitted.write, None);
             self.unapplied_writes.push(admitted.write.clone());
-            return false;
+            return is_rejected;
         }
         let index = self.filter.index.clone();
         let is_filtered = self.filter.filter_write(admitted, |change, erasure| match source {
@@ -128,6 +132,12 @@ impl ErasureGate {
             _ => erasure.position <= self.planned_position,
         });
         let changes = &admitted.write.changes;
+        let reused = changes.iter().filter(|change| {
+            [ATTACHMENT_COLLECTION, PLACEHOLDER_COLLECTION].contains(&&*change.key.collection)
+                && !change.value.is_empty()
+                && self.filter.find_erasure(change).is_some()
+        });
+        self.reused_keys.extend(reused.map(|change| change.key.clone()));
         let is_unchecked = admitted.authorization == Authorization::default();
         match admitted.authorization.rejection {
             Some(Outcome::Erased) => RareState::ErasedWriteLogged.record(),
@@ -139,6 +149,18 @@ impl ErasureGate {
             _ => return is_filtered,
         }
         true
+    }
+
+    /// A precondition cannot tell that a missing key was put and deleted again. So the marker of a survey fails once if
+    /// it erases a key that may have been used since. The next survey sees that value.
+    fn reject_outdated_survey(&mut self, marker: &mut Write) -> bool {
+        let mut is_rejected = false;
+        for change in marker.changes.iter_mut().filter(|change| change.if_version == Some(WritePosition(0))) {
+            if self.reused_keys.remove(&change.key) {
+                (change.if_version, is_rejected) = (Some(UNMATCHED_VERSION), true);
+            }
+        }
+        is_rejected
     }
 
     /// Makes a conflict of a write that is dated before an erasure of its record, if its device cannot tell which came
@@ -189,7 +211,7 @@ fn insert_marker(index: &mut ErasureIndex, write: &Write, receipt: Option<&Recei
 
 #[cfg(test)]
 mod tests {
-    use pallas_codec::entry::{Operation, Outcome, ProducerId, RecordKey};
+    use pallas_codec::entry::{Operation, Outcome, ProducerId};
     use pallas_model::record::append_writes;
     use pallas_wire::erasure::{ErasureReason, compute_key_digest};
 
@@ -198,6 +220,37 @@ mod tests {
     fn create_write(producer: u8, time_ms: i64, changes: Vec<Change>) -> AdmittedWrite {
         let id = WriteId { producer: ProducerId([producer; 12]), sequence: 1 };
         AdmittedWrite::new(Write { id, previous_producer_write: None, time_ms, changes }, "ana".into())
+    }
+
+    #[test]
+    fn a_survey_does_not_erase_a_descriptor_that_was_put_and_deleted_after_its_plan() {
+        let photo = crate::erasure::test_log::create_photo("1");
+        let (record_key, key) = (photo.key.create_record_key(), photo.key.create_descriptor_key());
+        let create_marker = |producer: u8, key: &RecordKey| {
+            let keys = std::slice::from_ref(key);
+            create_write(producer, 0, ErasureMarker::create_changes(producer.to_string(), ErasureReason::Record, keys))
+        };
+        let mut log = Vec::new();
+        append_writes(&mut log, &[create_marker(0, &record_key)]);
+        let mut gate = ErasureGate::new(log.iter().collect());
+        let knowledge = Some((BranchPosition { branch: 0, position: WritePosition(2) }, WritePosition(u64::MAX)));
+        for (producer, change) in
+            [(1, photo.create_change(key.clone())), (2, Change::new(key.clone(), Operation::Delete, ""))]
+        {
+            let mut admitted = create_write(producer, 0, vec![change]);
+            gate.filter_write(Source::Device(ConnectionId(1)), &mut admitted, knowledge);
+            append_writes(&mut log, &[admitted]);
+        }
+
+        // A later survey may have a second erasure of the record as its reason.
+        for (producer, expected) in [(3, Outcome::Conflict), (4, Outcome::Applied)] {
+            let mut marker = create_marker(producer, &key);
+            marker.write.changes[0].if_version = Some(WritePosition(0));
+            gate.filter_write(Source::Erasure, &mut marker, None);
+            append_writes(&mut log, &[marker]);
+
+            assert_eq!(log.last().unwrap().outcome, expected);
+        }
     }
 
     #[test]

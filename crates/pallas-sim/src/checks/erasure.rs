@@ -10,6 +10,7 @@ use pallas_wire::collection::{
     CHUNK_COLLECTION, ERASURE_COLLECTION, ORIGIN_COLLECTION, UNLISTED_COLLECTIONS, get_owning_collection,
 };
 use pallas_wire::erasure::ErasureMarker;
+use pallas_wire::ids::BranchId;
 
 use crate::environment::{Environment, Situation};
 use crate::violation::Check;
@@ -83,6 +84,8 @@ pub(crate) struct ErasureMonitor {
     pub marker_writes: BTreeMap<WriteId, RecordKey>,
     /// When the operator ordered each of those.
     pub ordered_at: BTreeMap<WriteId, Duration>,
+    /// The branch in which the operator ordered each of those.
+    pub ordering_branches: BTreeMap<WriteId, BranchId>,
     /// When any server first served each of those.
     served_at: BTreeMap<WriteId, Duration>,
 }

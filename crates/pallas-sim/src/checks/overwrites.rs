@@ -19,7 +19,8 @@ const UNKNOWN_VERSION: WritePosition = WritePosition(1);
 /// A device and its clones have one key, and count as one author.
 #[derive(Default)]
 pub(crate) struct OverwriteMonitor {
-    authors: BTreeMap<WriteId, PublicKey>,
+    /// The index and the key of the device of each write. A store that has not joined yet takes the key of a new credential.
+    authors: BTreeMap<WriteId, (usize, PublicKey)>,
     /// The writes to each record that an author has read, or that precede its own saved write.
     seen_writes: BTreeMap<(PublicKey, RecordKey), BTreeSet<WriteId>>,
     /// For each single `put` without a precondition: the index of its device, and what that had seen of the record.
@@ -28,7 +29,7 @@ pub(crate) struct OverwriteMonitor {
 
 impl OverwriteMonitor {
     pub fn record_write(&mut self, device: usize, author: PublicKey, write_id: WriteId, changes: &[Change]) {
-        self.authors.insert(write_id, author);
+        self.authors.insert(write_id, (device, author));
         if let [Change { key, operation: Operation::Put, if_version: None, .. }] = changes {
             let seen_writes = self.seen_writes.get(&(author, key.clone())).cloned().unwrap_or_default();
             self.puts.insert(write_id, (device, seen_writes));
@@ -42,7 +43,7 @@ impl OverwriteMonitor {
     }
 
     pub fn record_receipt(&mut self, log: &[LogEntry], receipt: Receipt) {
-        let Some(&author) = self.authors.get(&receipt.write_id) else { return };
+        let Some(&(_, author)) = self.authors.get(&receipt.write_id) else { return };
         for entry in
             log.iter().take(receipt.position.0 as usize).rev().take_while(|entry| entry.write_id == receipt.write_id)
         {
@@ -70,7 +71,7 @@ impl OverwriteMonitor {
         let unseen = replaced.next_back().map(|entry| entry.write_id).filter(|other| {
             *version > UNKNOWN_VERSION
                 && !seen_writes.contains(other)
-                && self.authors.get(other) != self.authors.get(&id)
+                && self.authors.get(other).is_none_or(|&(index, key)| index != *device && key != self.authors[&id].1)
         });
         let description = format_args!("the version {} of {id:?} includes the unseen {unseen:?}", version.0);
         environment.require(Check::Rule("F7"), unseen.is_none(), description);

@@ -14,7 +14,9 @@ impl Scenario<'_> {
         if !settings.has_rekeys || !settings.has_ample_storage() || settings.storage_cap_bytes.start < 1 << 20 {
             return Ok(());
         }
+        let mut shortage = Default::default();
         self.wait_until("the history has the current key", |scenario| {
+            scenario.provide_space(&mut shortage);
             scenario.get_key_id() == KeyId::INITIAL || scenario.is_rewrite_complete() || scenario.has_missing_holder()
         })?;
         if self.is_rewrite_complete() {

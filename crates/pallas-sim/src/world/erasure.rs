@@ -46,6 +46,7 @@ impl World {
         self.history.submit_write(id, None, None, changes.clone());
         self.history.erasures.marker_writes.insert(id, key);
         self.history.erasures.ordered_at.insert(id, self.environment.now);
+        self.history.erasures.ordering_branches.insert(id, epoch.branch());
         let write = Write { id, previous_producer_write: None, time_ms: 1_800_000_000_000, changes };
         machine.log_erasure(epoch, vec![AdmittedWrite::new(write, "operator".into())]);
     }

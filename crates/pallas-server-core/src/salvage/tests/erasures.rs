@@ -166,6 +166,18 @@ fn a_salvaged_sweep_keeps_an_upload_that_this_log_has_finished() {
 }
 
 #[test]
+fn a_salvaged_write_publishes_no_upload_whose_parts_its_branch_has_erased() {
+    let (mut log, mut branch, fork_position) = create_fork();
+    let photo = create_photo("erased");
+    let deletions = [photo.create_chunk_key(0), photo.create_progress_key()].map(|key| Change::new(key, Delete, ""));
+    branch.save_changes([&deletions[..], &[photo.create_change(photo.key.create_descriptor_key())]].concat());
+
+    salvage_branch(&mut log, &branch, fork_position);
+
+    assert_eq!(log.read_value(photo.key.create_descriptor_key()), None);
+}
+
+#[test]
 fn an_erasure_removes_only_its_record_from_a_salvaged_batch() {
     let (mut log, mut branch, fork_position) = create_fork();
     let create_change = |id| Change::new(create_key(id), Put, format!(r#"{{"note":"batch {id}"}}"#));

@@ -225,8 +225,13 @@ impl History {
     fn has_missed_marker(&self, write_id: WriteId, marker_id: WriteId) -> bool {
         self.known_markers.get(&write_id).is_some_and(|known| {
             let index = self.logs.get(&known.branch).and_then(|log| log.first_indexes.get(&marker_id));
+            // Nobody knows of a marker that its branch has appended and never served, but a salvage may find it.
+            let is_unserved = || {
+                self.erasures.ordering_branches[&marker_id] == known.branch
+                    && self.logs.values().any(|log| has_origin(&log.entries, marker_id))
+            };
             !self.salvaged_writes.contains(&(known.branch, marker_id))
-                && index.is_some_and(|&index| index as u64 >= known.position.0)
+                && index.map_or_else(is_unserved, |&index| index as u64 >= known.position.0)
         })
     }
 
