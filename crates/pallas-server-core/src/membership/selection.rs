@@ -20,6 +20,8 @@ const PADDED_SIZE: usize = GENESIS_VOTER_COUNT;
 const ABSENCE_LIMIT: Duration = Duration::from_secs(60);
 /// At the start of an epoch, members need this long to connect. Until then their absence says nothing.
 const CONNECTION_GRACE: Duration = Duration::from_secs(2);
+/// Twice the time from a silent departure to the commit of a new set, because departures are detected in groups.
+const DEPARTURE_WINDOW: Duration = Duration::from_secs(16);
 /// Availabilities that differ by less are equal, so that chance spreads the burden of membership.
 const AVAILABILITY_STEP: f64 = 0.01;
 /// An absent member gives way to another absent device only if the availability of that is higher by this much.
@@ -288,7 +290,8 @@ impl SetSelector<'_> {
         ideal_size.min(sufficient_count).max(PADDED_SIZE).min(max_size).min(candidates.len())
     }
 
-    /// Returns whether a member is excluded or has been absent for long, or half of the set's margin is gone.
+    /// Returns whether a member is excluded or has been absent for long, or half of the set's margin is gone, or
+    /// all of it will be before the next departures are detected.
     fn has_members_to_replace(&self, rules: &SetRules, current: &[Member]) -> bool {
         let observed = self.now - self.presence.observing_since;
         let mut absent_count = 0;
@@ -305,7 +308,21 @@ impl SetSelector<'_> {
             absent_count += 1;
         }
         let margin = (rules.get_margin)(current.len());
-        absent_count > 0 && 2 * absent_count >= margin && observed >= CONNECTION_GRACE
+        absent_count > 0
+            && observed >= CONNECTION_GRACE
+            && (2 * absent_count >= margin || absent_count + self.predict_departures(current.len()) >= margin)
+    }
+
+    /// Returns how many of `member_count` members leave in the next [`DEPARTURE_WINDOW`], if devices go on leaving as in the last.
+    fn predict_departures(&self, member_count: usize) -> usize {
+        let has_just_left = |device: &&DeviceRecord| {
+            let changed_at = device.session.changed_at;
+            !device.is_online()
+                && changed_at > self.presence.observing_since
+                && self.now - changed_at < DEPARTURE_WINDOW
+        };
+        let departure_count = self.presence.devices.values().filter(has_just_left).count();
+        departure_count * member_count / self.presence.online_count().max(member_count)
     }
 
     /// Prefers the devices that are online most. If the last members of the evening stayed in the set, the night's members

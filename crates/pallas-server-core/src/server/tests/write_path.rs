@@ -175,9 +175,7 @@ fn the_sets_follow_a_shift_that_leaves_silently_at_one_device_a_second() {
     check_sets_follow_shift(Cluster::start_site_with_devices(devices.collect(), 51));
 }
 
-/// Open bug: with some of these holder ids, the voter set loses its quorum.
 #[test]
-#[should_panic(expected = "timeout")]
 fn the_sets_follow_a_silent_shift_with_other_holder_ids() {
     for variant in 2..20 {
         let devices = (0..70).map(|index| DeviceNode::with_store_id(index, index, StoreId([variant; 8])));
