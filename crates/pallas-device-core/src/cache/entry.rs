@@ -150,6 +150,8 @@ pub struct RecordWrite {
     preceding_position: Option<WritePosition>,
     /// Whether the write has several changes, of which any may reject all.
     is_batch: bool,
+    /// Whether the log may lack some changes although the write took effect. The receipt then says nothing of this record.
+    may_be_partial: bool,
     /// Each change with its position, if the write is saved.
     changes: Vec<(Change, Option<WritePosition>)>,
 }
@@ -160,6 +162,7 @@ impl RecordWrite {
         outbox_index: u64,
         receipt: Option<Receipt>,
         change_count: usize,
+        may_be_partial: bool,
         changes: Vec<(usize, Change)>,
     ) -> Self {
         let find_position = |later_count: usize| {
@@ -167,7 +170,9 @@ impl RecordWrite {
         };
         let changes = changes.into_iter().map(|(offset, change)| (change, find_position(change_count - 1 - offset)));
         let (preceding_position, is_batch) = (find_position(change_count), change_count > 1);
-        Self { outbox_index, receipt, preceding_position, is_batch, changes: changes.collect() }
+        let may_be_partial =
+            may_be_partial && is_batch && receipt.is_some_and(|receipt| receipt.outcome.is_effective());
+        Self { outbox_index, receipt, preceding_position, is_batch, may_be_partial, changes: changes.collect() }
     }
 
     /// Yields nothing for a write that is known to have had no effect.
@@ -203,18 +208,23 @@ impl RecordWrite {
 
     /// Returns the position of the last `put` or `delete`, if the write is saved and took effect.
     pub fn find_replacement_position(&self) -> Option<WritePosition> {
-        self.receipt.filter(|receipt| receipt.outcome.is_effective())?;
+        self.receipt.filter(|receipt| receipt.outcome.is_effective() && !self.may_be_partial)?;
         self.changes.iter().rfind(|(change, _)| matches!(change.operation, Operation::Put | Operation::Delete))?.1
     }
 }
 
 /// Splits the write at `outbox_index` by record.
-pub fn split_write(outbox_index: u64, write: &Write, receipt: Option<Receipt>) -> BTreeMap<RecordKey, RecordWrite> {
+pub fn split_write(
+    outbox_index: u64,
+    write: &Write,
+    receipt: Option<Receipt>,
+    may_be_partial: bool,
+) -> BTreeMap<RecordKey, RecordWrite> {
     let mut parts = BTreeMap::<RecordKey, Vec<_>>::new();
     for (offset, change) in write.changes.iter().enumerate() {
         parts.entry(change.key.clone()).or_default().push((offset, change.clone()));
     }
-    let create_part = |changes| RecordWrite::new(outbox_index, receipt, write.changes.len(), changes);
+    let create_part = |changes| RecordWrite::new(outbox_index, receipt, write.changes.len(), may_be_partial, changes);
     parts.into_iter().map(|(key, changes)| (key, create_part(changes))).collect()
 }
 
@@ -314,7 +324,8 @@ impl CacheEntry {
         match self.clone().apply_writes(writes) {
             Ok(entry) => *self = entry,
             Err(_) if writes.len() == 1 => {
-                // An edit that took effect proves that another device has created or changed the record.
+                // An edit that took effect proves that another device has created or changed the record. A partial
+                // write leaves the state unknown too.
                 if last.has_taken_effect() {
                     (self.state, self.is_deleted) = (CachedState::Unknown, false);
                 }
@@ -327,6 +338,9 @@ impl CacheEntry {
     fn apply_writes(mut self, writes: &[RecordWrite]) -> Result<Self, OperationConflict> {
         let (mut edits, mut has_unread_patch) = (Vec::new(), false);
         for write in writes {
+            if write.may_be_partial {
+                return Err(OperationConflict::MissingRecord);
+            }
             let is_effective = match write.receipt {
                 Some(receipt) => receipt.outcome.is_effective(),
                 None => write.list_changes().all(|change| self.may_meet_precondition(change)),

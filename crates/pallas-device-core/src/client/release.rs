@@ -7,7 +7,7 @@ use pallas_wire::simulation::Mutation;
 use pallas_wire::write::{Receipt, Write};
 
 use super::Client;
-use crate::cache::{RecordWrite, split_write};
+use crate::cache::RecordWrite;
 use crate::storage::{Storage, StorageError, Table};
 use crate::work_budget::READS_PER_STORED_ROW;
 
@@ -88,8 +88,7 @@ impl Client {
         if self.cache.is_scanning() || self.cache.has_lagging_index(receipt.position, is_changed) {
             return Ok(None);
         }
-        let write = self.outbox.read_write(storage, index)?;
-        let parts = split_write(index, &write, Some(receipt));
+        let (write, parts) = self.outbox.split_saved_write(storage, index, receipt)?;
         let is_awaiting = self.cache.find_awaited_subscriptions(storage, &parts)? != 0;
         Ok((!is_awaiting).then(|| WriteRelease { write, remaining_parts: parts.into_iter() }))
     }

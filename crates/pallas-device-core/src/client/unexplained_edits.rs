@@ -14,7 +14,7 @@ use pallas_wire::write::Receipt;
 use super::Client;
 use super::observation::Observation;
 use super::reads::Purpose;
-use crate::cache::{CacheEntry, CachedState, RecordWrite, Selector, split_write};
+use crate::cache::{CacheEntry, CachedState, RecordWrite, Selector};
 use crate::storage::{Storage, StorageError};
 
 #[derive(Debug, Default)]
@@ -106,7 +106,7 @@ impl Client {
                 self.outbox.keys.find_by_collection(selector.collection(), index).next() == Some(index)
             };
             if self.iter_selectors().any(is_changed) {
-                let parts = split_write(index, &self.outbox.read_write(storage, index)?, Some(receipt));
+                let (_, parts) = self.outbox.split_saved_write(storage, index, receipt)?;
                 for (key, part) in parts.into_iter().filter(|(key, _)| self.is_covered(key)) {
                     new_writes.entry(key).or_default().push(part);
                 }

@@ -5,10 +5,12 @@ use std::collections::btree_map::Entry;
 use std::ops::Range;
 
 use pallas_codec::entry::RecordKey;
-use pallas_wire::write::Change;
+use pallas_wire::envelope::Envelope;
+use pallas_wire::ids::{BranchId, is_same_branch};
+use pallas_wire::write::{Change, Receipt, Write};
 
 use super::Outbox;
-use crate::cache::RecordWrite;
+use crate::cache::{RecordWrite, split_write};
 use crate::storage::{Storage, StorageError};
 
 const MIN_CHANGE_COUNT: usize = 4;
@@ -23,16 +25,17 @@ pub(super) struct SplitBatches(BTreeMap<u64, SplitBatch>);
 /// The changes of one write. They stay encoded, which takes a fraction of the memory.
 #[derive(Debug)]
 struct SplitBatch {
+    branch: BranchId,
     encoded: Vec<u8>,
     /// The start of each change in `encoded` and its offset in the write, in the order of the keys.
     changes: Vec<(u32, u32)>,
 }
 
 impl SplitBatch {
-    fn new(changes: &[Change]) -> Self {
+    fn new(branch: BranchId, changes: &[Change]) -> Self {
         let mut offsets = Vec::from_iter(0..changes.len());
         offsets.sort_by_key(|&offset| &changes[offset].key);
-        let mut batch = Self { encoded: Vec::new(), changes: Vec::with_capacity(changes.len()) };
+        let mut batch = Self { branch, encoded: Vec::new(), changes: Vec::with_capacity(changes.len()) };
         for offset in offsets {
             batch.changes.push((batch.encoded.len() as u32, offset as u32));
             batch.encoded = postcard::to_extend(&changes[offset], batch.encoded).expect("postcard supports a change");
@@ -72,6 +75,23 @@ impl SplitBatches {
 }
 
 impl Outbox {
+    /// Returns the write at `index`, and what it changes of each record if it has `receipt`.
+    pub fn split_saved_write(
+        &self,
+        storage: &dyn Storage,
+        index: u64,
+        receipt: Receipt,
+    ) -> Result<(Write, BTreeMap<RecordKey, RecordWrite>), StorageError> {
+        let Envelope { context, write, .. } = self.read_envelope(storage, index)?;
+        let parts = split_write(index, &write, Some(receipt), self.may_be_partial(context.branch));
+        Ok((write, parts))
+    }
+
+    /// Salvage logs a write of another `branch` without its changes to erased records (rule F5).
+    fn may_be_partial(&self, branch: BranchId) -> bool {
+        self.context.known_marker.position.0 > 0 && !is_same_branch(branch, self.get_branch())
+    }
+
     /// Returns what the write at `index` changes of the record under `key`.
     pub fn read_record_write(
         &self,
@@ -79,21 +99,22 @@ impl Outbox {
         index: u64,
         key: &RecordKey,
     ) -> Result<Option<RecordWrite>, StorageError> {
-        let create_part = |change_count, changes: Vec<_>| {
-            (!changes.is_empty()).then(|| RecordWrite::new(index, self.get_receipt(index), change_count, changes))
+        let create_part = |branch, change_count, changes: Vec<_>| {
+            let (receipt, may_be_partial) = (self.get_receipt(index), self.may_be_partial(branch));
+            (!changes.is_empty()).then(|| RecordWrite::new(index, receipt, change_count, may_be_partial, changes))
         };
         let mut batches = self.split_batches.borrow_mut();
         if let Entry::Vacant(vacant) = batches.0.entry(index) {
-            let changes = self.read_write(storage, index)?.changes;
+            let Envelope { context, write: Write { changes, .. }, .. } = self.read_envelope(storage, index)?;
             if changes.len() < MIN_CHANGE_COUNT {
                 let change_count = changes.len();
                 let changes = changes.into_iter().enumerate().filter(|(_, change)| change.key == *key);
-                return Ok(create_part(change_count, changes.collect()));
+                return Ok(create_part(context.branch, change_count, changes.collect()));
             }
-            vacant.insert(SplitBatch::new(&changes));
+            vacant.insert(SplitBatch::new(context.branch, &changes));
         }
         let batch = &batches.0[&index];
-        Ok(create_part(batch.changes.len(), batch.find_changes(key)))
+        Ok(create_part(batch.branch, batch.changes.len(), batch.find_changes(key)))
     }
 
     /// Returns the writes to `key` within `indexes`, in order. It omits those before the last one that `is_base`.

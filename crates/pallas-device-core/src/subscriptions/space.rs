@@ -5,7 +5,7 @@ use pallas_wire::snapshot::SizeLimits;
 
 use super::Context;
 use crate::ClientError;
-use crate::cache::{Slot, split_write};
+use crate::cache::Slot;
 use crate::client::Observation;
 use crate::storage::{Storage, StorageError, Table};
 
@@ -78,6 +78,6 @@ pub(super) fn reset_blocking_subscription(context: &mut Context, slot: Slot) -> 
 fn is_outbox_awaiting(Context { storage, cache, outbox, .. }: &mut Context, slot: Slot) -> Result<bool, StorageError> {
     let index = outbox.indexes().start;
     let Some(receipt) = outbox.get_receipt(index) else { return Ok(false) };
-    let writes = split_write(index, &outbox.read_write(*storage, index)?, Some(receipt));
+    let (_, writes) = outbox.split_saved_write(*storage, index, receipt)?;
     Ok(slot.is_in_mask(cache.find_awaited_subscriptions(*storage, &writes)?))
 }

@@ -14,6 +14,7 @@ use pallas_wire::query::Query;
 use pallas_wire::write::{Change, Write};
 use serde_json::{Value, json};
 
+use super::erasure::erase_record;
 use super::fixture::{COLLECTION, Fixture, Server, convert_to_json, create_change, create_key};
 use crate::{ClientError, Consistency, WriteFilter};
 
@@ -368,4 +369,29 @@ fn no_read_lacks_a_saved_write_whose_salvage_takes_over_an_hour() {
     assert_eq!(["298", "299"].map(|id| read_record(&mut fixture, id)), [RESTORING, Ok(json!({"ward": 299}))]);
     run_for_seconds(&mut fixture, 300);
     assert_eq!(read_record(&mut fixture, "298"), Ok(Value::Null));
+}
+
+#[test]
+fn a_salvaged_batch_does_not_bring_its_erased_record_into_the_cache() {
+    let mut fixture = Fixture::create_online();
+    let changes = ["erased", "kept"].map(|id| create_change(id, Put, json!({"ward": 1})));
+    fixture.submit_changes(changes.into()).unwrap();
+    let page = fixture.client.list_writes(&fixture.storage, WriteFilter::Pending, None, 1).unwrap();
+    fixture.exchange_messages();
+    fixture.server = Server::default();
+    erase_record(&mut fixture, "erased");
+    fixture.notice.erased_position = fixture.server.get_position();
+    fixture.server.save_change(create_change("other", Put, json!({})));
+    let mut salvaged = page.items[0].write.clone();
+    salvaged.changes.remove(0);
+    fixture.server.save_write(salvaged, "own");
+
+    connect_to_new_branch(&mut fixture);
+    fixture.seal_log();
+
+    assert_eq!(fixture.client.get_status().outbox_write_count, 0);
+    fixture.restart();
+    assert_ne!(fixture.read_record("erased"), Ok(json!({"ward": 1})));
+    connect_to_new_branch(&mut fixture);
+    assert_eq!(["erased", "kept"].map(|id| read_record(&mut fixture, id)), [Ok(Value::Null), Ok(json!({"ward": 1}))]);
 }
