@@ -368,6 +368,25 @@ fn a_state_from_before_a_forced_recovery_stays_until_the_new_branch_has_its_writ
 }
 
 #[test]
+fn the_content_of_an_earlier_branchs_pack_stays_when_the_new_branch_replaces_it() {
+    let fleet = Fleet::create();
+    let mut old_server = start_uploaded_server(&fleet, None);
+    let (stripe, content) = (vec![FIRST_ATTACHMENT; STRIPE_BYTES], hash_stripes([FIRST_ATTACHMENT]));
+    let files = StripeFiles::open_seed(&old_server.uplink.data_directory);
+    files.write_backup_stripe(Hash::compute(&stripe), &stripe, 0).unwrap();
+    old_server.save_batch_with_content(10, content.clone());
+    old_server.upload_all().unwrap();
+    let mut server = fleet.create_server(Epoch { generation: 1, number: 1 }.into(), None);
+
+    for numbers in [[1, FIRST_ATTACHMENT], [1, FIRST_ATTACHMENT + 1]] {
+        server.seal_stripes(numbers);
+        server.upload_all().unwrap();
+    }
+
+    assert_eq!(fleet.list_stripes(), hash_stripes([0, 1, FIRST_ATTACHMENT, FIRST_ATTACHMENT + 1]));
+}
+
+#[test]
 fn a_deleted_or_truncated_stripe_fails_the_verification_and_is_uploaded_again() {
     let fleet = Fleet::create();
     let mut server = start_uploaded_server(&fleet, None);

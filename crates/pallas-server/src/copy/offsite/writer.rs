@@ -10,7 +10,7 @@ use pallas_server_core::local_copy::list_retained_stripes;
 use pallas_wire::identity::Site;
 use pallas_wire::ids::Epoch;
 
-use super::objects::{State, format_stripe_name, get_prefix};
+use super::objects::{PackName, State, format_stripe_name, get_prefix};
 use super::{Bucket, BucketUrl, Catalog, OffsiteError, Result};
 use crate::archive::StripeFiles;
 use crate::copy::backup::{Destination, Trigger, record_old_states};
@@ -23,6 +23,8 @@ pub(super) struct BucketWriter {
     genesis_prefix: u32,
     /// The size of each stripe that the bucket is known to hold.
     stored_stripes: BTreeMap<Hash, u64>,
+    /// The content that each pack after another state than the newest names.
+    pack_contents: BTreeMap<PackName, Vec<Hash>>,
     pub written_bytes: u64,
 }
 
@@ -44,6 +46,7 @@ impl BucketWriter {
             epoch,
             genesis_prefix: get_prefix(state.file.summary.genesis.0),
             stored_stripes: BTreeMap::new(),
+            pack_contents: BTreeMap::new(),
             written_bytes: 0,
         };
         writer.refresh()?;
@@ -166,10 +169,28 @@ impl BucketWriter {
         let retained =
             list_retained_stripes(self.catalog.iter_states().chain([state]).map(|state| &state.file.summary));
         unused.retain(|hash| !retained.contains(hash) && !content.contains(hash));
+        if !unused.is_empty() {
+            self.read_pack_contents(state)?;
+            self.pack_contents.values().flatten().for_each(|hash| _ = unused.remove(hash));
+        }
         self.stored_stripes.retain(|hash, _| !unused.contains(hash));
         self.catalog.bucket.delete_objects(unused.into_iter().map(format_stripe_name).collect())?;
         record_old_states(&self.data_directory, self.catalog.bucket.url.to_string().into(), earlier_state_count > 0);
         Ok(earlier_state_count)
+    }
+
+    /// Updates `pack_contents` for the states other than `newest`. It downloads each intact pack once.
+    fn read_pack_contents(&mut self, newest: &State) -> Result<()> {
+        let others = self.catalog.iter_states().filter(|state| state.get_name() != newest.get_name());
+        let follow_state = |state: &State| self.catalog.follow_log(state.get_epoch().branch(), state.sealed).0;
+        let mut names = BTreeSet::from_iter(others.flat_map(follow_state));
+        self.pack_contents.retain(|name, _| names.remove(name));
+        for name in names {
+            if let Some(pack) = self.catalog.read_packs(&[name])?.pop().flatten() {
+                self.pack_contents.insert(name, pack.content.into_keys().collect());
+            }
+        }
+        Ok(())
     }
 }
 
