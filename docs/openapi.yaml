@@ -330,8 +330,10 @@ paths:
       summary: Follow saved writes as `change` events, each with an Entry and its `cursor`
       description: >-
         An event's id is a plain position until the site's first forced recovery, and then its cursor. A cursor of an
-        earlier branch fails with `invalid_request`. So does a plain position that the device may have shown in an
-        earlier branch, and has not shown since its start.
+        earlier branch fails with `invalid_request`. After a forced recovery, so does a plain position that this device
+        has not shown since its start. One that it may also have shown in an earlier branch, or that is at most 1,024 or
+        1/64 above a restore point, repeats the changes since the branches forked. `GET /changes` has the same rules, and
+        its `next` is then an opaque number.
       parameters:
         - $ref: "#/components/parameters/collection_filter"
         - $ref: "#/components/parameters/prefix"

@@ -11,23 +11,27 @@ from a list of either branch.
 | Option | Why not |
 |---|---|
 | Refuse all after a forced recovery | Such an app could never follow changes again |
-| Resume from the fork | Repeats writes to an app that has listed the new branch, and paging by `next` would never end |
+| Always resume from the fork | The repeats grow for the rest of the site's life |
 | Accept those above the device's first position in the new branch | After a rollback the old branch is the longer one, so the usual case still skips |
 | Store each shown position | An fsync in every read |
-| Store a bound on the shown positions, and remember the recent ones in memory | Chosen |
+| Store a bound on the shown positions, accept those above it, and those below it that were just shown | Built first. It skipped changes for a position from another device, and for one that a new list had shown too |
+| A gap in the log at each order | The record store, seals, salvage, the follower and the import of a history all take a gap for a loss |
+| An offset for each branch in the device's API | Apps compare positions with versions and receipts, so all of those would need it, and would then differ from exports, the follower and devices of 0.4 |
+| **Refuse what was not just shown, and resume from the fork while a number may be reused** | Chosen |
 
-The bound runs ahead by 1,024 positions or 1/64, so a site of ten million writes stores it about 400 times. A plain position
-above the bound of the earlier branches is current. One below it is accepted only if the device has shown it since its start, as the
-position of a list, or as a change of the same filter. Keying changes by their filter matters: another stream that passes the
-old number must not vouch for it.
+A plain position is accepted only if the device has shown it since its start, as the position of a list, or as a change of the same filter.
+It may be reused if it is at most the device's bound, or 1,024 positions or 1/64 above a restore point. The changes then start at the
+fork, which the device reads from the server's status. An app that skips changes up to a record's version is unharmed. The `next` of such a page has the generation in
+its upper bits, so paging ends.
 
-What remains: a plain position from the old branch is accepted if a list on the same device had exactly that position in the new one,
-or if it comes from another device. Cursors have neither gap. Both are known issues, and skipped a change on real processes. In the first, the
-request equals a valid one. Accepting only the positions shown since the start would reduce the second to the first, but would refuse
-every stored position after each restart, for the rest of the site's life.
+The bound runs ahead by 1,024 positions or 1/64, so a site of ten million writes stores it about 400 times.
 
-No rule on the number alone can end them. A zombie or a lost device may have shown any position after the fork, so every one is ambiguous for good, and
-refusing those would stop an app of 0.4 from following changes again. Only positions that a new branch never reuses would do, and neither way is built:
+## Costs
 
-- **A gap in the log** at each order. The record store, seals, salvage, the follower and the import of a history all take a gap for a loss.
-- **An offset for each branch in the device's API.** Apps compare positions with versions and receipts, so all of those would need it, and would then differ from exports, the follower and devices of 0.4.
+After a forced recovery, an app that keeps plain positions lists again after each restart of its device, and gets repeats until the log has passed the reused positions.
+
+## What remains
+
+An old branch can have shown any number. So one case still skips: an app moves to another device, the old branch had run further than that device or
+the margin above can tell, and the device has just shown exactly the app's number. The request then equals a valid one. Only resuming from the
+fork for ever would end that, and every start of every such app would download all changes since the recovery. Cursors have no such case.

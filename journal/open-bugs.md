@@ -9,7 +9,7 @@ these by reading or saw them once, and none has a test.
 - After an adoption, an offline device may still hide the record's attachments. A spare of 0.4 ignores a closed branch.
 - A branch of level 5 is salvaged only once 7 devices of 0.5 have connected, and the status does not say so.
 - `check` cannot see a spare that is off, nor silent damage before an audit ([status-limits.md](status-limits.md)).
-- A large upload can take the unreserved space, so that a growing subscription is dropped. A resumable upload has no abort.
+- A large upload can take the unreserved space, so that a growing subscription is dropped.
 - A device that took part in a forced recovery does not wait for its own saved write.
 - `salvaged_attachment_conflict` blocked once in five runs on an overloaded machine.
 - A subscription still stops if reads bring over 4% of the cap while the outbox is full, or a new record on a full disk.
@@ -42,8 +42,7 @@ No fix was tried for these known issues:
 
 | Case | Reason |
 |---|---|
-| `check_misses_standby_fault` | No message carries a standby's fault to the server |
-| `a_spare_that_lacks_the_root_names_its_holders` | The voters would need a new record with those names |
+| `a_spare_that_lacks_the_root_names_its_holders` | Phones of 0.4 decode a site state of level 5, so it can have no further section. The voters would need a new record with those names |
 | `a_full_site_serves_a_read_of_a_record_whose_write_waits_for_space` | An answer does not say whether it includes a write in the gap, so an overlay could apply an increment twice |
 
 [link-slots.md](link-slots.md) says what stands in the way of slow hidden stations.
@@ -51,5 +50,5 @@ No fix was tried for these known issues:
 Gaps in the checks: only a simulated test bounds the bytes that an old disk downloads; the real one bounds those that it writes. The salvage comparison requires equal lists of conflicts only if the sources return together, and its writes have no envelopes. The simulator treats keyless markers as equivalent.
 - In `history-check --seed 9305 --devices 9 --seconds 90`, one device needed 101 s for a chunk of an attachment and 10 s for the next, on a healed and nearly idle site, and 135 writes waited behind them. After its restart, the rest took 7 s. It had been lossy and suspended, and the server had earlier detected hidden stations, so its link cost or pace is the suspect. One of 13 seeds; not repeated.
 - In one simulator seed with a flood, erasures and a rekey, a purge logged an edit again as a conflict under a derived id, and the checker reported it as not issued. `register_repeated_change` found no original. A changed schedule lost the seed, so it is unknown which of the two is wrong.
-- `check` takes a running spare for one that lacks the data key if it was issued after the last rekey, has never served, and has a disk fault. `fleet status` does not notice a rekey that headquarters has signed and the site has not applied, unless the site knows the revoked server.
+- `fleet status` does not notice a rekey that headquarters has signed and the site has not applied, unless the site knows the revoked server.
 - The simulator's stall check counts a new fragment of content as progress for every connection with a bulk write, not only for the one whose write names that content.

@@ -25,7 +25,16 @@ A write is applied if the record's version is at most a position that provably l
 The third also shows when a saved state replaces the write. Without a proof the write is counted in `uncertain_count`. That needs a record that
 changed at the site after the author left, and a write from before the reader's last visit that the reader had not seen by then.
 
-The second proof trusts that neither wall clock jumps between the two events. With such a jump, a delivered increment can count twice in a provisional value.
+The second proof first trusted that neither wall clock jumps between the two events, and a jump made a delivered increment count twice.
+
+| Option | Verdict |
+|---|---|
+| Drop the proof | Every write that a team makes while one member visits the site would be uncertain |
+| The process's monotonic clock | It stops during suspension, so it understates the age of a write, and phones restart apps often |
+| The boot clock in each envelope | A new format of the outbox |
+| **Wall times count within one span, in which the boot and the offset from the boot clock are unchanged** | Chosen. It stores one row for each boot or jump. Older writes need another proof |
+
+The simulator's model now sets clocks and boots hosts whose wall clock starts again.
 
 With the mutation `TrustPendingPeerWrite`, which skips the proofs, 50 of 300 seeds of the simulator's model count a write twice. Without it none does.
 

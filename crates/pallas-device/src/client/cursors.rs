@@ -2,17 +2,27 @@
 
 use std::collections::VecDeque;
 use std::fmt;
+use std::ops::RangeInclusive;
 use std::str::FromStr;
 
 use pallas_codec::entry::WritePosition;
 use pallas_device_core::ClientError;
-use pallas_wire::ids::{BranchId, is_same_branch};
+use pallas_status::server::ServerSnapshot;
+use pallas_wire::ids::{BranchId, Epoch, is_same_branch};
 use pallas_wire::query::ChangeFilter;
+use pallas_wire::status::ServerStatus;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::Device;
 
 const MAX_SHOWN_POSITION_COUNT: usize = 4096;
+
+/// Other devices have usually shown fewer positions above a restore point than this, or than this fraction of it.
+const MIN_LOST_POSITION_COUNT: u64 = 1024;
+const LOST_POSITION_DIVISOR: u64 = 64;
+
+/// The `next` of a page may have the generation above this many bits. JavaScript still represents the sum exactly.
+const POSITION_BIT_COUNT: u32 = 36;
 
 /// A position and its branch. Its text is `POSITION@BRANCH`, or a plain position if the branch is unknown.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -74,97 +84,123 @@ impl<'de> Deserialize<'de> for ChangeCursor {
     }
 }
 
-/// The newest positions that apps were given to resume from, each with the filter of its changes unless it is a list's.
+/// What the device knows about the plain positions that apps may pass after a forced recovery.
 #[derive(Default)]
-pub(super) struct ShownPositions(VecDeque<(ChangeCursor, Option<ChangeFilter>)>);
+pub(super) struct ShownPositions {
+    /// The newest that apps were given to resume from, each with the filter of its changes unless it is a list's.
+    cursors: VecDeque<(ChangeCursor, Option<ChangeFilter>)>,
+    /// The result of [`find_reused_positions`] in one epoch.
+    reused: Option<(Epoch, RangeInclusive<WritePosition>)>,
+}
 
 impl ShownPositions {
     fn insert(&mut self, cursor: ChangeCursor, filter: Option<&ChangeFilter>) {
-        if self.0.back().is_none_or(|(last, last_filter)| (*last, last_filter.as_ref()) != (cursor, filter)) {
-            self.0.drain(..(self.0.len() + 1).saturating_sub(MAX_SHOWN_POSITION_COUNT));
-            self.0.push_back((cursor, filter.cloned()));
+        let cursors = &mut self.cursors;
+        if cursors.back().is_none_or(|(last, last_filter)| (*last, last_filter.as_ref()) != (cursor, filter)) {
+            cursors.drain(..(cursors.len() + 1).saturating_sub(MAX_SHOWN_POSITION_COUNT));
+            cursors.push_back((cursor, filter.cloned()));
         }
     }
 
     fn contains(&self, cursor: ChangeCursor, filter: &ChangeFilter) -> bool {
-        self.0.iter().any(|(shown, own_filter)| *shown == cursor && own_filter.as_ref().is_none_or(|own| own == filter))
+        let is_same_filter = |own: &Option<ChangeFilter>| own.as_ref().is_none_or(|own| own == filter);
+        self.cursors.iter().any(|(shown, own_filter)| *shown == cursor && is_same_filter(own_filter))
     }
+}
 
-    /// Adds `branch` to the plain `cursor`. `reused_position` bounds the positions that the device showed in earlier branches.
-    fn resolve_position(
-        &self,
-        cursor: ChangeCursor,
-        filter: &ChangeFilter,
-        branch: BranchId,
-        reused_position: WritePosition,
-    ) -> Result<ChangeCursor, ClientError> {
-        let resolved = ChangeCursor { branch: Some(branch), ..cursor };
-        let is_current = cursor.position > reused_position || self.contains(resolved, filter);
-        if is_current { Ok(resolved) } else { cursor.check_branch(branch).map(|()| resolved) }
-    }
+/// Returns the positions from the last that all branches share to the last that an app may have from another branch.
+/// `shown_position` bounds those that this device has shown in one.
+fn find_reused_positions(status: &ServerStatus, shown_position: WritePosition) -> RangeInclusive<WritePosition> {
+    let restore_points = status.forced_recoveries.iter().map(|recovery| recovery.restore_point);
+    let forks = status.branches.iter().filter(|branch| branch.is_fork).map(|branch| branch.fork_position);
+    let positions = restore_points.chain(forks);
+    let WritePosition(last) = positions.clone().max().unwrap_or_default();
+    let lost_count = MIN_LOST_POSITION_COUNT.max(last / LOST_POSITION_DIVISOR);
+    positions.min().unwrap_or_default()..=shown_position.max(WritePosition(last + lost_count))
 }
 
 impl Device {
     /// Notes that an app may resume the changes of `filter`, or any if that is `None`, from the position of `cursor`.
     pub(super) fn record_shown_position(&self, cursor: ChangeCursor, filter: Option<&ChangeFilter>) {
-        if self.has_forced_recovery() {
+        if self.get_epoch().generation > 0 {
             self.shown_positions.lock().insert(cursor, filter);
         }
     }
 
-    /// Adds the device's branch to a plain position, unless the device may have shown it only in an earlier branch.
+    /// Adds the device's branch to a plain position. After a forced recovery, that fails unless the device has just shown
+    /// the position. If an app may also have it from another branch, the result is the last position that both share.
     pub(super) async fn resolve_cursor(
         &self,
         cursor: ChangeCursor,
         filter: &ChangeFilter,
     ) -> Result<ChangeCursor, ClientError> {
+        let (epoch, WritePosition(number)) = (self.get_epoch(), cursor.position);
+        let create_cursor = |position| ChangeCursor { position, branch: Some(epoch.branch()) };
         if cursor.branch.is_some() {
-            return Ok(cursor);
+            Ok(cursor)
+        } else if number == 0 || number >> POSITION_BIT_COUNT == u64::from(epoch.generation) {
+            Ok(create_cursor(WritePosition(number % (1 << POSITION_BIT_COUNT))))
+        } else if self.shown_positions.lock().contains(create_cursor(cursor.position), filter) {
+            let reused = self.fetch_reused_positions(epoch).await?;
+            Ok(create_cursor(if reused.contains(&cursor.position) { *reused.start() } else { cursor.position }))
+        } else {
+            cursor.check_branch(epoch.branch()).map(|()| cursor)
         }
-        if !self.has_forced_recovery() {
-            return Ok(ChangeCursor { branch: Some(0), ..cursor });
-        }
-        let (branch, reused_position) = self.call_engine(|engine| Ok(engine.machine.get_branch_history())).await?;
-        self.shown_positions.lock().resolve_position(cursor, filter, branch, reused_position)
     }
 
-    fn has_forced_recovery(&self) -> bool {
-        self.get_epoch().generation > 0
+    /// Returns the `next` of a page that ends at `cursor`. It names the generation if the plain position could repeat
+    /// changes, so that paging ends.
+    pub(super) async fn create_next_position(&self, cursor: ChangeCursor) -> Result<WritePosition, ClientError> {
+        let epoch = self.get_epoch();
+        cursor.check_branch(epoch.branch())?;
+        let is_reused = epoch.generation > 0 && self.fetch_reused_positions(epoch).await?.contains(&cursor.position);
+        let generation = if is_reused { u64::from(epoch.generation) } else { 0 };
+        Ok(WritePosition(cursor.position.0 + (generation << POSITION_BIT_COUNT)))
+    }
+
+    async fn fetch_reused_positions(&self, epoch: Epoch) -> Result<RangeInclusive<WritePosition>, ClientError> {
+        let known = self.shown_positions.lock().reused.clone();
+        if let Some((_, positions)) = known.filter(|(known_epoch, _)| *known_epoch == epoch) {
+            return Ok(positions);
+        }
+        let (_, shown_position) = self.call_engine(|engine| Ok(engine.machine.get_branch_history())).await?;
+        let answers = self.query_server_statuses().await;
+        let snapshots = answers.iter().filter_map(|answer| serde_json::from_slice::<ServerSnapshot>(answer).ok());
+        let mut statuses = snapshots.map(|snapshot| snapshot.overview.status);
+        let is_current = |status: &ServerStatus| status.epoch == u64::from(epoch) && status.prefetch.is_none();
+        let positions = find_reused_positions(&statuses.find(is_current).ok_or(ClientError::Offline)?, shown_position);
+        self.shown_positions.lock().reused = Some((epoch, positions.clone()));
+        Ok(positions)
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use pallas_wire::status::ForcedRecoveryStatus;
+
     use super::*;
 
-    const NEW_BRANCH: BranchId = 1;
-
-    /// An app has this position from the branch before [`NEW_BRANCH`].
-    const OLD_POSITION: WritePosition = WritePosition(40);
-
-    fn resolve_old_position(shown: &ShownPositions, reused_position: u64) -> Result<ChangeCursor, ClientError> {
-        let filter = ChangeFilter::default();
-        shown.resolve_position(OLD_POSITION.into(), &filter, NEW_BRANCH, WritePosition(reused_position))
-    }
-
-    /// Known issue: a device that was enrolled after the forced recovery has shown no position of an earlier branch.
     #[test]
-    #[should_panic(expected = "the old position resumes in the new branch")]
-    fn an_old_position_from_another_device_is_refused() {
-        let result = resolve_old_position(&ShownPositions::default(), 0);
-        assert!(result.is_err(), "the old position resumes in the new branch: {result:?}");
-    }
+    fn the_reused_positions_start_at_the_first_fork_and_cover_those_that_the_device_has_shown() {
+        let create_recovery = |position| {
+            let (epoch, excluded_devices, salvage_devices, salvaged_write_count, incomplete_ranges) =
+                Default::default();
+            let restore_point = WritePosition(position);
+            ForcedRecoveryStatus {
+                epoch,
+                excluded_devices,
+                restore_point,
+                salvage_devices,
+                salvaged_write_count,
+                incomplete_ranges,
+            }
+        };
+        let status =
+            ServerStatus { forced_recoveries: [640_000, 40].map(create_recovery).into(), ..Default::default() };
 
-    /// Known issue: the request equals that of an app which follows the changes after that list.
-    #[test]
-    #[should_panic(expected = "the old position resumes in the new branch")]
-    fn an_old_position_is_refused_after_a_list_with_the_same_number() {
-        let mut shown = ShownPositions::default();
-        assert!(resolve_old_position(&shown, 1024).is_err());
-
-        shown.insert(ChangeCursor { position: OLD_POSITION, branch: Some(NEW_BRANCH) }, None);
-
-        let result = resolve_old_position(&shown, 1024);
-        assert!(result.is_err(), "the old position resumes in the new branch: {result:?}");
+        for (shown_position, expected_end) in [(0, 650_000), (700_000, 700_000)] {
+            let positions = find_reused_positions(&status, WritePosition(shown_position));
+            assert_eq!(positions, WritePosition(40)..=WritePosition(expected_end));
+        }
     }
 }

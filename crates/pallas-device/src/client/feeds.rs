@@ -174,7 +174,7 @@ mod tests {
         }
         assert_eq!(follow_across_epochs("40", 1, create_epoch(256)).await, Ok(()), "the branch is the same");
         assert_eq!(follow_across_epochs("0", 1, create_epoch(1)).await, Ok(()), "every branch has position 0");
-        assert_eq!(follow_across_epochs("40", 0, create_epoch(1)).await, Ok(()), "the device is new");
+        assert!(follow_across_epochs("40", 0, create_epoch(1)).await.is_err(), "another device has shown the position");
         assert_eq!(follow_across_epochs("40@1", 1, create_epoch(1)).await, Ok(()), "the device was behind");
     }
 }

@@ -157,6 +157,9 @@ impl Device {
         }
         // An app may also list changes only to learn the newest position.
         self.record_shown_position(ChangeCursor { position: answer.position, ..answer.cursor }, None);
+        if answer.value.next.is_some() {
+            answer.value.next = Some(self.create_next_position(answer.cursor).await?);
+        }
         Ok(answer)
     }
 
