@@ -14,7 +14,7 @@ use pallas_wire::write::{AdmittedWrite, Authorization, Change, Rules};
 
 use super::Replay;
 use super::effects::{Effects, list_edited_members};
-use super::history::{Source, create_resolution_key, is_listable, parse_resolution_key};
+use super::history::{KeyEntry, Source, create_resolution_key, is_listable, parse_resolution_key};
 use super::origins::{Origin, Rank};
 use super::queries::{QueryResult, QueryRunner, find_receipt, read_version};
 use super::replay::MAX_PLAN_BYTES;
@@ -94,9 +94,14 @@ impl Replay {
             if let Some(position) = parse_resolution_key(&change.key) {
                 let position = self.map_conflict_position(run_query, position)?;
                 guarded.key = position.map_or(guarded.key, create_resolution_key);
-                // An adoption may have resolved the conflict, which must not fail the rest of the write.
+                // An adoption may have resolved the conflict, or a write of a restored tail that failed in the branch.
+                // Neither may fail the rest of this write.
+                let is_absent_in_branch = |logged: &KeyEntry| {
+                    let has_failed = logged.get_origin().is_some_and(|origin| !origin.outcome.is_effective());
+                    logged.source == Source::Generated || has_failed && logged.entry.outcome.is_effective()
+                };
                 let resolutions = self.read_key_entries(run_query, &guarded.key, WritePosition(0))?;
-                is_omitted = position.is_none() || resolutions.iter().any(|logged| logged.source == Source::Generated);
+                is_omitted = position.is_none() || resolutions.iter().any(is_absent_in_branch);
             } else {
                 // The version is read first, so that a rival which the search misses fails the precondition.
                 let version = read_version(run_query, &change.key)?;

@@ -21,7 +21,7 @@ use self::comparison::{Comparison, describe_log};
 use self::recovered_site::{RecoveredSite, Variant};
 
 /// Each of these has found a bug. They reach their cases only while the generator is unchanged.
-const EARLIER_FAILED_SEEDS: [u64; 54] = [
+const EARLIER_FAILED_SEEDS: [u64; 55] = [
     41,
     71,
     170,
@@ -76,6 +76,7 @@ const EARLIER_FAILED_SEEDS: [u64; 54] = [
     930_204_393,
     930_334_860,
     930_336_489,
+    952_004_165,
 ];
 
 fn select_seeds() -> Range<u64> {
