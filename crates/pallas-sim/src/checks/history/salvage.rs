@@ -267,7 +267,8 @@ impl History {
                 && find_branch_index(id) < branch_index
                 && self.is_own_write(branch, other.write_id)
                 && !(is_erased(log, other)
-                    && self.erasures.may_be_erased(log, other, |id| self.is_own_write(branch, id)))
+                    && (self.erasures.may_be_erased(log, other, |id| self.is_own_write(branch, id))
+                        || self.may_be_erased_by_salvage(branch, other)))
         });
         let description = format_args!("the salvaged {id:?} replaces the newer {newer:?}");
         environment.require(Check::Rule("F5"), newer.is_none(), description);
