@@ -17,6 +17,8 @@ const DIAL_PAUSE: Duration = Duration::from_secs(20);
 /// refilled in this multiple of the time that they have taken.
 const PAUSE_BUDGET: Duration = Duration::from_secs(150);
 const REFILL_MULTIPLE: u32 = 4;
+/// A sleeping phone meets all its peers in only one round of this interval. Each handshake takes about 20 packets.
+const EXCHANGE_INTERVAL: Duration = Duration::from_mins(10);
 
 /// A [`SiteState`] without the fields that change in a blocked restore.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -34,6 +36,8 @@ pub struct Activity {
     /// When the budget for pauses will be full again.
     refill_time: Instant,
     pause_end: Instant,
+    /// From when a round in the background exchanges copies with all peers.
+    exchange_time: Instant,
 }
 
 impl Activity {
@@ -47,8 +51,15 @@ impl Activity {
     }
 
     /// Has a device without a server search for one first, as after its start.
-    pub fn restart_search(&mut self) {
+    pub fn restart_search(&mut self, now: Instant, was_active: bool) {
         self.condition = None;
+        if was_active && self.is_exchange_due(now) {
+            self.exchange_time = now + EXCHANGE_INTERVAL;
+        }
+    }
+
+    pub fn is_exchange_due(&self, now: Instant) -> bool {
+        self.exchange_time <= now
     }
 
     /// Returns the time from which the device may talk to its peers, if `state` lasts.
@@ -63,6 +74,7 @@ impl Activity {
         };
         if condition == Condition::Serving {
             (self.refill_time, self.pause_end) = Default::default();
+            self.exchange_time = now + EXCHANGE_INTERVAL;
         }
         self.condition.take_if(|(previous, _)| *previous != condition);
         let &mut (_, start_time) = self.condition.get_or_insert((condition, now));

@@ -1,7 +1,7 @@
 //! Copies the device's pending writes to its peers, in order, and counts the copies (rule P3).
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -101,6 +101,19 @@ impl Author {
         end_index.map_or(0, |end_index| end_index - outbox.pending_indexes().start)
     }
 
+    /// Returns how many further carriers must connect, or `None` if every pending write has its required copies.
+    pub fn count_lacking_carriers(&self, now: Instant, peers: &Peers, client: &Client) -> Option<usize> {
+        let outbox = client.get_outbox();
+        let last_index = outbox.pending_indexes().next_back()?;
+        let holders = self.iter_held_ends(peers, outbox).filter(|&(_, end_index)| last_index < end_index);
+        let mut keys = BTreeSet::from_iter(holders.map(|(key, _)| key));
+        (keys.len() < REQUIRED_COPY_COUNT).then(|| {
+            let available = self.carriers.values().filter(|carrier| carrier.retry_times[0] <= now);
+            keys.extend(available.map(|carrier| carrier.key));
+            REQUIRED_COPY_COUNT.saturating_sub(keys.len())
+        })
+    }
+
     pub fn remove_connection(&mut self, connection: ConnectionId) {
         self.carriers.remove(&connection);
     }
@@ -151,12 +164,13 @@ impl Author {
         }
         let is_late = |_: &_, carrier: &mut Carrier| carrier.request.is_some_and(|request| request.deadline <= now);
         self.carriers.extract_if(.., is_late).for_each(|(connection, _)| peers.close_connection(connection));
-        let mut deadline = self.store_time;
+        // The messages for the required copies leave together, so that a write waits for only one interval.
+        let (mut deadline, required_time) = (self.store_time, self.pacers[0].next_time);
         // The shortest prefixes go first.
         for (connection, start_index, is_optional) in
             self.list_targets(now, peers, client.get_outbox()).into_iter().rev()
         {
-            let pacer_time = self.pacers[usize::from(is_optional)].next_time;
+            let pacer_time = if is_optional { self.pacers[1].next_time } else { required_time };
             if now < pacer_time {
                 deadline = deadline.into_iter().chain([pacer_time]).min();
                 continue;

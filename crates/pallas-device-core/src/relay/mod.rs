@@ -23,7 +23,7 @@ use pallas_wire::compatibility::Release;
 use pallas_wire::identity::{Peer, Role};
 use pallas_wire::ids::ConnectionId;
 use pallas_wire::message::DeviceBody;
-use pallas_wire::relay::{AuthoredCopies, CopyOrigin, CustodyMessage, CustodyReply, PeerMessage};
+use pallas_wire::relay::{AuthoredCopies, CopyOrigin, CustodyMessage, CustodyReply, PeerMessage, PeerMode};
 use pallas_wire::time::Instant;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
@@ -63,6 +63,7 @@ pub enum PeerInput {
 
 #[derive(Debug, Default)]
 pub struct PeerOutput {
+    pub mode: PeerMode,
     pub messages: Vec<(ConnectionId, PeerMessage)>,
     /// The driver must close these connections.
     pub closed_connections: Vec<ConnectionId>,
@@ -115,7 +116,7 @@ impl Device {
         Ok(())
     }
 
-    /// Returns whether the driver should find peers and connect to them. Otherwise it must send them no packet at all.
+    /// Returns whether the last [`PeerOutput::mode`] was not [`PeerMode::Inactive`].
     pub fn is_relay_active(&self) -> bool {
         self.relay.as_ref().is_some_and(|relay| relay.is_active)
     }
@@ -155,7 +156,7 @@ impl Device {
             PeerInput::NeighborsCounted(count) => relay.peers.heard_count = count,
             PeerInput::ServerDialed => relay.activity.record_dial(now),
             PeerInput::NetworkClosed => {
-                relay.activity.restart_search();
+                relay.activity.restart_search(now, relay.is_active);
                 relay.peers.remove_all_connections();
             }
         }
@@ -218,7 +219,13 @@ impl Device {
             acceptor.send(DeviceBody::Client(ClientRequest::Custody(request)));
         }
         deadlines.push((copies.delete_due_copies(storage)? || !peers.events.is_empty()).then_some(now));
-        let output = std::mem::take(&mut peers.output);
+        let mode = match author.count_lacking_carriers(now, peers, client) {
+            _ if !relay.is_active => PeerMode::Inactive,
+            Some(1..) => PeerMode::NeedsCarriers,
+            None if acceptor.is_in_background && !relay.activity.is_exchange_due(now) => PeerMode::Passive,
+            _ => PeerMode::Active,
+        };
+        let output = PeerOutput { mode, ..std::mem::take(&mut peers.output) };
         relay.next_deadline = deadlines.into_iter().flatten().min();
         Ok(output)
     }

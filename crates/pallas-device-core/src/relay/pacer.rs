@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use pallas_wire::time::Instant;
 
-/// All neighbors together send at most 100 messages a second through one kind of pacer. Each crosses the cell twice.
+/// A team sends at most 100 messages a second through one kind of pacer. Each crosses the cell twice.
 const MESSAGE_DURATION: Duration = Duration::from_millis(10);
-/// A team sends at most 1 MB a second. On a large site a few devices make most writes, so each gets the share of a
+/// It also sends at most 1 MB a second. On a large site a few devices make most writes, so each gets the share of a
 /// device among [`MAX_SHARE_DIVISOR`], and slow answers show when too many use theirs.
 const BYTE_DURATION: Duration = Duration::from_micros(1);
 const MAX_SHARE_DIVISOR: u32 = 40;
@@ -25,9 +25,9 @@ pub struct Pacer {
 
 impl Pacer {
     pub fn record_message(&mut self, now: Instant, byte_count: usize, neighbor_count: usize) {
-        let neighbor_count = neighbor_count.max(1) as u32;
-        let byte_delay = BYTE_DURATION * byte_count as u32 * neighbor_count.min(MAX_SHARE_DIVISOR);
-        self.next_time = now + (MESSAGE_DURATION * neighbor_count + byte_delay).min(MAX_DELAY);
+        let share_divisor = (neighbor_count as u32).clamp(1, MAX_SHARE_DIVISOR);
+        let delay = (MESSAGE_DURATION + BYTE_DURATION * byte_count as u32) * share_divisor;
+        self.next_time = self.next_time.max(now) + delay.min(MAX_DELAY);
     }
 
     pub fn record_answer(&mut self, send_time: Instant, now: Instant, neighbor_count: usize) {

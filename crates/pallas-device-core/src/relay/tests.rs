@@ -238,6 +238,26 @@ fn a_dial_of_a_server_ends_all_traffic_at_once() {
 }
 
 #[test]
+fn a_sleeping_phone_is_passive_unless_its_writes_lack_copies_or_an_exchange_is_due() {
+    let mut team = Team::start(3);
+    team.phones[0].device.set_background(true);
+    let get_mode = |team: &mut Team, seconds| {
+        team.run_for_seconds(seconds);
+        let Phone { device, storage, .. } = &mut team.phones[0];
+        device.finish_transaction(team.now, storage).unwrap().0.peers.mode
+    };
+    assert_eq!(get_mode(&mut team, 0), PeerMode::Active);
+    team.pass_input(0, PeerInput::NetworkClosed);
+    assert_eq!(get_mode(&mut team, 2), PeerMode::Passive);
+
+    team.phones[0].put_random_record(100);
+    team.connect_phones(0, 1);
+    assert_eq!(get_mode(&mut team, 2), PeerMode::NeedsCarriers);
+    team.connect_phones(0, 2);
+    assert_eq!([2, 600].map(|seconds| get_mode(&mut team, seconds)), [PeerMode::Passive, PeerMode::Active]);
+}
+
+#[test]
 fn a_copy_expires_only_30_days_after_a_server_was_told_of_it() {
     let mut team = Team::start(2);
     team.connect_phones(0, 1);

@@ -279,7 +279,7 @@ impl<'a> Driver<'a> {
         self.network
             .set_certified_connection(engine.machine.acceptor().certified_server().map(|server| server.connection));
         self.network.set_discovery_mode(engine.machine.discovery_mode());
-        self.network.deliver_peer_output(engine.machine.is_relay_active(), output.peers);
+        self.network.deliver_peer_output(output.peers);
         engine.store.run_maintenance()
     }
 

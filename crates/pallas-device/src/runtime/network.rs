@@ -145,9 +145,9 @@ impl Network {
         }
     }
 
-    pub fn deliver_peer_output(&mut self, is_active: bool, output: PeerOutput) {
+    pub fn deliver_peer_output(&mut self, output: PeerOutput) {
         if let Some(endpoint) = self.active.as_mut().and_then(|active| active.peers.as_mut()) {
-            deliver_peer_output(endpoint, is_active, output);
+            deliver_peer_output(endpoint, output);
         }
     }
 

@@ -20,8 +20,8 @@ pub fn decode_peer_event(endpoint: &PeerEndpoint, event: PeerEvent) -> PeerInput
     }
 }
 
-pub fn deliver_peer_output(endpoint: &mut PeerEndpoint, is_active: bool, output: PeerOutput) {
-    endpoint.set_active(is_active);
+pub fn deliver_peer_output(endpoint: &mut PeerEndpoint, output: PeerOutput) {
+    endpoint.set_mode(output.mode);
     for (connection, message) in output.messages {
         endpoint.send_message(connection, message.encode().into());
     }

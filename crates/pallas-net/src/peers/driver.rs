@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures_util::future::OptionFuture;
 use pallas_wire::identity::Site;
 use pallas_wire::ids::ConnectionId;
-use pallas_wire::relay::MAX_TEAM_NEIGHBOR_COUNT;
+use pallas_wire::relay::{MAX_TEAM_NEIGHBOR_COUNT, PeerMode};
 use tokio::sync::{broadcast, mpsc};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
@@ -54,6 +54,7 @@ struct Driver {
     socket: Arc<DeviceSocket>,
     bound: BoundEndpoint,
     client_config: quinn::ClientConfig,
+    mode: PeerMode,
     instance_id: u32,
     /// `None` while the endpoint is inactive.
     neighbors: Option<Neighbors>,
@@ -78,17 +79,17 @@ pub async fn run_driver(
     mut beacons: broadcast::Receiver<(SocketAddr, Packet)>,
     events: mpsc::Sender<PeerEvent>,
 ) {
-    let (mut is_active, mut has_failed) = (false, false);
+    let (mut mode, mut has_failed) = (PeerMode::Inactive, false);
     let mut driver = loop {
         tokio::select! {
             command = commands.recv() => match command {
-                Some(Command::SetActive(value)) => is_active = value,
+                Some(Command::SetMode(value)) => mode = value,
                 Some(_) => {}
                 None => return,
             },
-            () = tokio::time::sleep(BIND_RETRY_INTERVAL), if is_active => {}
+            () = tokio::time::sleep(BIND_RETRY_INTERVAL), if mode != PeerMode::Inactive => {}
         }
-        match is_active.then(|| Driver::bind(&credential, &options, &events)) {
+        match (mode != PeerMode::Inactive).then(|| Driver::bind(&credential, &options, &events)) {
             Some(Ok(driver)) => break driver,
             Some(Err(error)) if !std::mem::replace(&mut has_failed, true) => {
                 tracing::warn!(%error, address = ?options.peers.listen, "cannot listen for other devices; retrying");
@@ -96,7 +97,7 @@ pub async fn run_driver(
             _ => {}
         }
     };
-    driver.set_active(true);
+    driver.set_mode(mode);
     loop {
         let (beacon_time, dial_time) =
             (driver.neighbors.as_ref().map(Neighbors::get_beacon_time), driver.find_dial_time());
@@ -150,6 +151,7 @@ impl Driver {
             bound: create_endpoint(socket.clone(), credential, Some(server_config))?,
             socket,
             client_config,
+            mode: PeerMode::Inactive,
             instance_id: 0,
             neighbors: None,
             dns_sd_time: None,
@@ -165,13 +167,13 @@ impl Driver {
 
     fn handle_command(&mut self, command: Command) {
         match command {
-            Command::SetActive(is_active) => {
-                if is_active {
-                    self.socket.rebind()
-                } else {
-                    self.socket.close()
+            Command::SetMode(mode) => {
+                match (self.mode, mode) {
+                    (_, PeerMode::Inactive) => self.socket.close(),
+                    (PeerMode::Inactive, _) => self.socket.rebind(),
+                    _ => {}
                 }
-                self.set_active(is_active);
+                self.set_mode(mode);
             }
             Command::Send(id, bytes) => _ = self.connections.get(&id).map(|connection| connection.outgoing.send(bytes)),
             Command::Close(id) => self.remove_connection(id),
@@ -180,11 +182,18 @@ impl Driver {
         }
     }
 
-    fn set_active(&mut self, is_active: bool) {
+    fn set_mode(&mut self, mode: PeerMode) {
+        if [std::mem::replace(&mut self.mode, mode), mode].contains(&PeerMode::Inactive) {
+            self.restart_discovery(mode != PeerMode::Inactive);
+        }
+        self.neighbors.iter_mut().for_each(|neighbors| neighbors.is_passive = mode == PeerMode::Passive);
+    }
+
+    fn restart_discovery(&mut self, is_active: bool) {
         Vec::from_iter(self.connections.keys().copied()).into_iter().for_each(|id| self.remove_connection(id));
-        self.neighbors = is_active.then(|| Neighbors::new(Instant::now()));
         self.resolved_addresses.clear();
         (self.dns_sd, self.instance_id) = (None, BeaconFields::draw_instance_id());
+        self.neighbors = is_active.then(|| Neighbors::new(Instant::now(), self.instance_id));
         self.dns_sd_time = (is_active && self.options.multicast).then(|| Instant::now() + DNS_SD_DELAY);
     }
 
@@ -192,7 +201,14 @@ impl Driver {
         let Some(neighbors) = &mut self.neighbors else { return };
         let is_connected = |address| has_address(&self.connections, address);
         neighbors.record_own_beacon(Instant::now(), is_connected);
-        let fields = BeaconFields { instance_id: self.instance_id, heard_count: neighbors.count_heard_neighbors() };
+        if neighbors.is_passive {
+            return;
+        }
+        let fields = BeaconFields {
+            instance_id: self.instance_id,
+            neighbor_count: neighbors.get_own_count(),
+            needs_carriers: self.mode == PeerMode::NeedsCarriers,
+        };
         let beacon = Packet { instance_id: fields.encode(), ..Packet::new(PacketKind::PeerBeacon, self.site.id) };
         let subnets = if self.options.multicast { list_subnets(self.options.listen.ip()) } else { Vec::new() };
         let broadcast_addresses = subnets.into_iter().map(|subnet| (subnet.broadcast_ip(), BEACON_PORT).into());

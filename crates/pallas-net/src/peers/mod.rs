@@ -12,6 +12,7 @@ use std::net::SocketAddr;
 use bytes::Bytes;
 use pallas_wire::identity::Peer;
 use pallas_wire::ids::ConnectionId;
+use pallas_wire::relay::PeerMode;
 use tokio::sync::mpsc;
 
 use crate::{Credential, DeviceNetworkOptions, Discovery};
@@ -50,7 +51,7 @@ pub enum PeerEvent {
 }
 
 enum Command {
-    SetActive(bool),
+    SetMode(PeerMode),
     Send(ConnectionId, Bytes),
     Close(ConnectionId),
     Rebind,
@@ -59,7 +60,7 @@ enum Command {
 /// Dropping it tells the peers that their connections have ended.
 pub struct PeerEndpoint {
     commands: mpsc::UnboundedSender<Command>,
-    is_active: bool,
+    mode: PeerMode,
     pub events: mpsc::Receiver<PeerEvent>,
 }
 
@@ -73,13 +74,13 @@ impl PeerEndpoint {
         let (event_sender, events) = mpsc::channel(EVENT_CHANNEL_CAPACITY);
         let beacons = discovery.peer_beacons.subscribe();
         tokio::spawn(driver::run_driver(credential.clone(), options.clone(), command_receiver, beacons, event_sender));
-        Some(Self { commands, is_active: false, events })
+        Some(Self { commands, mode: PeerMode::Inactive, events })
     }
 
-    /// An inactive endpoint has no open socket. Does nothing if `is_active` is unchanged.
-    pub fn set_active(&mut self, is_active: bool) {
-        if std::mem::replace(&mut self.is_active, is_active) != is_active {
-            let _ = self.commands.send(Command::SetActive(is_active));
+    /// An inactive endpoint has no open socket. Does nothing if `mode` is unchanged.
+    pub fn set_mode(&mut self, mode: PeerMode) {
+        if std::mem::replace(&mut self.mode, mode) != mode {
+            let _ = self.commands.send(Command::SetMode(mode));
         }
     }
 

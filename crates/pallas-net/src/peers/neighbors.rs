@@ -1,19 +1,20 @@
 //! Decides when a device sends its beacon, and which neighbor it dials next. It does no I/O and reads no clock.
 //!
 //! Every interval grows with the number of neighbors, so their total rate is the same in a team and on a large site. A
-//! timer is drawn as a fraction of its interval, and so recedes while hundreds of devices hear of each other.
+//! timer is drawn as a fraction of its interval, and so recedes as the estimate of that number grows. First beacons follow
+//! the order of the random instance ids, so those of one more device than a team has yield the estimate.
 
 use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use pallas_wire::relay::MAX_TEAM_NEIGHBOR_COUNT;
-use rand::seq::IteratorRandom;
+use rand::seq::IndexedRandom;
 use tokio::time::Instant;
 
 const MIN_BEACON_INTERVAL: Duration = Duration::from_secs(1);
 const BEACON_INTERVAL_PER_NEIGHBOR: Duration = Duration::from_millis(100);
-/// The first beacons come sooner, because the other intervals depend on their count.
+/// The same before the first beacon, until a neighbor has reported a large site. That thus shows its size at once.
 const FIRST_BEACON_INTERVAL_PER_NEIGHBOR: Duration = Duration::from_millis(15);
 /// A handshake takes about 20 ms of a cell.
 const DIAL_INTERVAL_PER_NEIGHBOR: Duration = Duration::from_millis(40);
@@ -32,6 +33,8 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(120);
 const STABLE_CONNECTION_DURATION: Duration = Duration::from_secs(10);
 /// Bounds the memory that forged beacons can take.
 const MAX_NEIGHBOR_COUNT: usize = 2_000;
+/// A device dials one of this many neighbors that it has heard last. Otherwise all would dial the first to send a beacon.
+const DIAL_CANDIDATE_COUNT: usize = MAX_TEAM_NEIGHBOR_COUNT;
 /// Outside a team, a device dials until it has the first number of connections, and accepts up to the second.
 const SITE_CONNECTION_COUNTS: (usize, usize) = (2, 10);
 
@@ -40,23 +43,36 @@ const SITE_CONNECTION_COUNTS: (usize, usize) = (2, 10);
 pub struct BeaconFields {
     /// Random at each activation of the sender, below 2^20.
     pub instance_id: u32,
-    /// The devices that the sender has heard itself. It tells a newcomer at once that the site is large.
-    pub heard_count: usize,
+    /// The sender's estimate from the instance ids that it has heard. It tells a newcomer at once that the site is large.
+    pub neighbor_count: usize,
+    /// Asks passive devices to connect.
+    pub needs_carriers: bool,
 }
 
 impl BeaconFields {
     const ID_BITS: u32 = 20;
+    const COUNT_BITS: u32 = 11;
 
     pub fn draw_instance_id() -> u32 {
         rand::random_range(0..1 << Self::ID_BITS)
     }
 
+    /// Returns the share of all instance ids that lie below `instance_id`.
+    fn get_id_fraction(instance_id: u32) -> f64 {
+        f64::from(instance_id + 1) / f64::from(1 << Self::ID_BITS)
+    }
+
     pub fn encode(self) -> u32 {
-        (self.heard_count as u32) << Self::ID_BITS | self.instance_id
+        (u32::from(self.needs_carriers) << Self::COUNT_BITS | self.neighbor_count as u32) << Self::ID_BITS
+            | self.instance_id
     }
 
     pub fn decode(encoded: u32) -> Self {
-        Self { instance_id: encoded % (1 << Self::ID_BITS), heard_count: (encoded >> Self::ID_BITS) as usize }
+        Self {
+            instance_id: encoded % (1 << Self::ID_BITS),
+            neighbor_count: (encoded >> Self::ID_BITS) as usize % (1 << Self::COUNT_BITS),
+            needs_carriers: encoded >> (Self::ID_BITS + Self::COUNT_BITS) == 1,
+        }
     }
 }
 
@@ -85,8 +101,12 @@ impl Timer {
 
 pub struct Neighbors {
     neighbors: HashMap<SocketAddr, Neighbor>,
+    /// The estimate from the instance ids of `neighbors`.
+    own_count: usize,
     /// The largest count in the last beacons of `neighbors`. It falls only with an own beacon.
-    max_heard_count: usize,
+    max_reported_count: usize,
+    /// Whether the device dials only the neighbors that need carriers.
+    pub is_passive: bool,
     beacon_timer: Timer,
     dial_timer: Timer,
     has_sent_beacon: bool,
@@ -96,25 +116,38 @@ pub struct Neighbors {
 }
 
 impl Neighbors {
-    pub fn new(now: Instant) -> Self {
+    pub fn new(now: Instant, instance_id: u32) -> Self {
         Self {
             neighbors: HashMap::new(),
-            max_heard_count: 0,
+            own_count: 0,
+            max_reported_count: 0,
+            is_passive: false,
             has_sent_beacon: false,
             has_dialed: false,
             failed_handshake_count: 0,
-            beacon_timer: Timer::start(now, 0.0),
+            beacon_timer: Timer { start_time: now, fraction: BeaconFields::get_id_fraction(instance_id) },
             dial_timer: Timer::start(now + FIRST_DIAL_DELAY, 0.0),
         }
     }
 
-    pub fn count_heard_neighbors(&self) -> usize {
-        self.neighbors.len()
+    pub fn get_own_count(&self) -> usize {
+        self.own_count
+    }
+
+    /// A team is counted. On a larger site, the range of the lowest instance ids shows how many there are in all.
+    fn update_own_count(&mut self) {
+        let mut ids = Vec::from_iter(self.neighbors.values().map(|neighbor| neighbor.beacon.instance_id));
+        self.own_count = if ids.len() <= MAX_TEAM_NEIGHBOR_COUNT {
+            ids.len()
+        } else {
+            let fraction = BeaconFields::get_id_fraction(*ids.select_nth_unstable(MAX_TEAM_NEIGHBOR_COUNT).1);
+            ((MAX_TEAM_NEIGHBOR_COUNT as f64 / fraction) as usize).clamp(ids.len(), MAX_NEIGHBOR_COUNT)
+        };
     }
 
     /// Returns the best estimate of the devices in reach.
     pub fn count_neighbors(&self) -> usize {
-        self.max_heard_count.max(self.neighbors.len()).min(MAX_NEIGHBOR_COUNT)
+        self.max_reported_count.max(self.own_count).min(MAX_NEIGHBOR_COUNT)
     }
 
     pub fn is_team(&self) -> bool {
@@ -130,13 +163,17 @@ impl Neighbors {
         if self.neighbors.len() >= MAX_NEIGHBOR_COUNT && !self.neighbors.contains_key(&address) {
             return false;
         }
-        self.max_heard_count = self.max_heard_count.max(beacon.heard_count);
+        self.max_reported_count = self.max_reported_count.max(beacon.neighbor_count);
+        let is_new = !self.neighbors.contains_key(&address);
         let neighbor = Neighbor { beacon, heard_time: now, failure_count: 0, retry_time: now };
         let neighbor = self.neighbors.entry(address).or_insert(neighbor);
         neighbor.heard_time = now;
         let has_restarted = std::mem::replace(&mut neighbor.beacon, beacon).instance_id != beacon.instance_id;
         if has_restarted {
             (neighbor.failure_count, neighbor.retry_time) = (0, now);
+        }
+        if is_new {
+            self.update_own_count();
         }
         has_restarted
     }
@@ -156,8 +193,8 @@ impl Neighbors {
     }
 
     fn get_beacon_interval(&self) -> Duration {
-        let interval =
-            if self.has_sent_beacon { BEACON_INTERVAL_PER_NEIGHBOR } else { FIRST_BEACON_INTERVAL_PER_NEIGHBOR };
+        let is_first = !self.has_sent_beacon && self.max_reported_count <= MAX_TEAM_NEIGHBOR_COUNT;
+        let interval = if is_first { FIRST_BEACON_INTERVAL_PER_NEIGHBOR } else { BEACON_INTERVAL_PER_NEIGHBOR };
         MIN_BEACON_INTERVAL.max(interval * self.count_neighbors() as u32)
     }
 
@@ -171,7 +208,8 @@ impl Neighbors {
         let max_age = self.get_beacon_interval() * EXPIRY_INTERVAL_COUNT;
         self.neighbors.retain(|&address, neighbor| now - neighbor.heard_time < max_age || is_connected(address));
         let recent = self.neighbors.values().filter(|neighbor| now - neighbor.heard_time < max_age);
-        self.max_heard_count = recent.map(|neighbor| neighbor.beacon.heard_count).max().unwrap_or(0);
+        self.max_reported_count = recent.map(|neighbor| neighbor.beacon.neighbor_count).max().unwrap_or(0);
+        self.update_own_count();
         self.beacon_timer = Timer::start(now, 0.5);
     }
 
@@ -180,10 +218,19 @@ impl Neighbors {
         if self.is_team() { (MAX_TEAM_NEIGHBOR_COUNT, MAX_TEAM_NEIGHBOR_COUNT) } else { SITE_CONNECTION_COUNTS }
     }
 
+    /// A large site has enough devices that are not passive.
+    fn iter_candidates(
+        &self,
+        is_connected: impl Fn(SocketAddr) -> bool,
+    ) -> impl Iterator<Item = (SocketAddr, &Neighbor)> {
+        self.neighbors.iter().map(|(&address, neighbor)| (address, neighbor)).filter(move |&(address, neighbor)| {
+            (!self.is_passive || neighbor.beacon.needs_carriers && self.is_team()) && !is_connected(address)
+        })
+    }
+
     /// Returns when the device may dial a neighbor that `is_connected` rejects.
     pub fn find_dial_time(&self, is_connected: impl Fn(SocketAddr) -> bool) -> Option<Instant> {
-        let candidates = self.neighbors.iter().filter(|&(&address, _)| !is_connected(address));
-        let retry_time = candidates.map(|(_, neighbor)| neighbor.retry_time).min()?;
+        let retry_time = self.iter_candidates(is_connected).map(|(_, neighbor)| neighbor.retry_time).min()?;
         let interval = match self.failed_handshake_count {
             _ if self.is_team() => DIAL_INTERVAL_PER_NEIGHBOR,
             0 if self.has_dialed => SITE_DIAL_INTERVAL_PER_NEIGHBOR,
@@ -195,50 +242,67 @@ impl Neighbors {
 
     pub fn select_address(&mut self, now: Instant, is_connected: impl Fn(SocketAddr) -> bool) -> Option<SocketAddr> {
         (self.dial_timer, self.has_dialed) = (Timer::start(now, 0.0), true);
-        let is_due =
-            |&(&address, neighbor): &(&SocketAddr, &Neighbor)| neighbor.retry_time <= now && !is_connected(address);
-        self.neighbors.iter().filter(is_due).map(|(&address, _)| address).choose(&mut rand::rng())
+        let mut candidates =
+            Vec::from_iter(self.iter_candidates(is_connected).filter(|(_, neighbor)| neighbor.retry_time <= now));
+        candidates.sort_by_key(|(_, neighbor)| now - neighbor.heard_time);
+        candidates.truncate(DIAL_CANDIDATE_COUNT);
+        candidates.choose(&mut rand::rng()).map(|&(address, _)| address)
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use rand::{Rng, SeedableRng};
+
     use super::*;
 
-    /// Returns the most beacons in any second of `device_count` devices that start at once, and their least estimate.
-    fn run_cell(device_count: u16, duration: Duration) -> (usize, usize) {
-        let start_time = Instant::now();
-        let (mut devices, mut counts) =
-            (Vec::from_iter((0..device_count).map(|_| Neighbors::new(start_time))), Vec::new());
+    fn create_beacon(neighbor_count: usize, needs_carriers: bool) -> BeaconFields {
+        BeaconFields::decode(BeaconFields { instance_id: 0, neighbor_count, needs_carriers }.encode())
+    }
+
+    /// Returns the number of beacons in the first 3 s of `device_count` devices that start at once, and their least estimate.
+    fn run_cell(device_count: u16) -> (usize, usize) {
+        let (start_time, mut rng) = (Instant::now(), rand::rngs::SmallRng::seed_from_u64(1));
+        let ids = Vec::from_iter((0..device_count).map(|_| rng.random_range(0..1 << BeaconFields::ID_BITS)));
+        let (mut devices, mut beacon_count) = (Vec::from_iter(ids.iter().map(|&id| Neighbors::new(start_time, id))), 0);
         loop {
-            let times = devices.iter().map(Neighbors::get_beacon_time).zip(0..);
-            let (now, sender) = times.min().unwrap();
-            if now - start_time > duration {
-                let max_count = counts.chunk_by(u64::eq).map(<[u64]>::len).max().unwrap();
-                return (max_count, devices.iter().map(Neighbors::count_neighbors).min().unwrap());
+            let (now, sender) = devices.iter().map(Neighbors::get_beacon_time).zip(0..).min().unwrap();
+            if now - start_time > Duration::from_secs(3) {
+                return (beacon_count, devices.iter().map(Neighbors::count_neighbors).min().unwrap());
             }
-            counts.push((now - start_time).as_secs());
-            devices[usize::from(sender)].record_own_beacon(now, |_| false);
+            beacon_count += 1;
+            let device = &mut devices[usize::from(sender)];
+            device.record_own_beacon(now, |_| false);
             let beacon =
-                BeaconFields { instance_id: 0, heard_count: devices[usize::from(sender)].count_heard_neighbors() };
+                BeaconFields { instance_id: ids[usize::from(sender)], ..create_beacon(device.get_own_count(), false) };
             for (device, _) in devices.iter_mut().zip(0..).filter(|&(_, index): &(_, u16)| index != sender) {
-                device.record_beacon(now, ([10, 0, 0, 1], sender).into(), BeaconFields::decode(beacon.encode()));
+                device.record_beacon(now, ([10, 0, 0, 1], sender).into(), beacon);
             }
         }
     }
 
     #[test]
-    fn a_large_site_counts_itself_without_all_sending_at_once() {
-        let (max_beacon_count, neighbor_count) = run_cell(420, Duration::from_secs(60));
-        assert!(max_beacon_count < 250, "{max_beacon_count} beacons in one second");
-        assert_eq!(neighbor_count, 419);
+    fn a_large_site_estimates_its_size_from_a_few_beacons_and_a_team_counts_itself() {
+        let (beacon_count, neighbor_count) = run_cell(420);
+        assert!(beacon_count < 80 && (280..630).contains(&neighbor_count), "{beacon_count}, {neighbor_count}");
+        assert_eq!(run_cell(33).1, MAX_TEAM_NEIGHBOR_COUNT);
+    }
+
+    #[test]
+    fn a_passive_device_dials_only_a_member_of_a_team_that_needs_carriers() {
+        for (neighbor_count, needs_carriers, expected) in [(1, false, false), (1, true, true), (2_000, true, false)] {
+            let (now, address) = (Instant::now(), ([10, 0, 0, 1], 1).into());
+            let mut neighbors = Neighbors { is_passive: true, ..Neighbors::new(now, 0) };
+            neighbors.record_beacon(now, address, create_beacon(neighbor_count, needs_carriers));
+            assert_eq!(neighbors.find_dial_time(|_| false).is_some(), expected);
+        }
     }
 
     #[test]
     fn failed_handshakes_on_a_large_site_double_the_dial_interval_until_one_succeeds() {
         let (now, address) = (Instant::now(), ([10, 0, 0, 1], 1).into());
-        let mut neighbors = Neighbors::new(now);
-        neighbors.record_beacon(now, address, BeaconFields { instance_id: 0, heard_count: 100 });
+        let mut neighbors = Neighbors::new(now, 0);
+        neighbors.record_beacon(now, address, create_beacon(100, false));
         neighbors.select_address(now, |_| false);
         neighbors.dial_timer.fraction = 1.0;
         let get_delay = |neighbors: &Neighbors| (neighbors.find_dial_time(|_| false).unwrap() - now).as_secs();
@@ -253,8 +317,8 @@ mod tests {
     #[test]
     fn one_beacon_shows_a_newcomer_that_it_is_in_no_team() {
         let (now, address) = (Instant::now(), ([10, 0, 0, 1], 1).into());
-        let mut neighbors = Neighbors::new(now);
-        neighbors.record_beacon(now, address, BeaconFields { instance_id: 0, heard_count: 419 });
+        let mut neighbors = Neighbors::new(now, 0);
+        neighbors.record_beacon(now, address, create_beacon(419, false));
         assert_eq!(neighbors.get_connection_limits(), SITE_CONNECTION_COUNTS);
         neighbors.record_own_beacon(now + Duration::from_secs(600), |_| false);
         assert!(neighbors.is_team());

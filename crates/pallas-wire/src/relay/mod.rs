@@ -28,6 +28,19 @@ pub const MAX_TEAM_NEIGHBOR_COUNT: usize = 32;
 /// The limit on the ranges in one message.
 pub const MAX_RANGE_COUNT: usize = 1024;
 
+/// How much a device does to meet its peers (rule P1).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum PeerMode {
+    /// It sends them no packet at all.
+    #[default]
+    Inactive,
+    /// It sends no beacon, and dials only those that need carriers.
+    Passive,
+    Active,
+    /// Its beacons also ask passive devices to connect.
+    NeedsCarriers,
+}
+
 /// A message between two devices. A connection delivers its messages in order.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum PeerMessage {
