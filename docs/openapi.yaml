@@ -1161,11 +1161,12 @@ components:
         relay: {$ref: "#/components/schemas/RelayStatus"}
     RelayStatus:
       type: object
-      required: [has_enrolment_proof, peer_count, copied_writes, carried_writes]
+      required: [has_enrolment_proof, peer_count, copied_writes, copied_uploads, carried_writes]
       properties:
         has_enrolment_proof: {type: boolean, description: A server has given the device what it needs to connect to others.}
         peer_count: {type: integer, format: int64, description: The devices to which this one is connected.}
         copied_writes: {type: integer, format: int64, description: The pending writes that another device has stored.}
+        copied_uploads: {type: integer, format: int64, description: The same for background uploads.}
         carried_writes: {type: integer, format: int64, description: The writes of other devices that this one has stored.}
     PowerNeeds:
       type: object

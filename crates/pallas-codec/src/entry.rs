@@ -6,6 +6,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::hash::Hash;
+
 /// The number of a log entry in commit order. The first entry has position 1; 0 denotes the empty log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct WritePosition(pub u64);
@@ -21,6 +23,8 @@ impl ProducerId {
     const STORE_MARKER: [u8; 2] = [0x5a, 0xd4];
     /// The first index of an import, which has no outbox.
     const IMPORT_INDEX: u64 = 0xff_ffff;
+    /// That of the copy of a background upload, which has none either.
+    const UPLOAD_COPY_INDEX: u64 = 0xff_fffe;
 
     /// Returns an id that names the store `store_tag`, and keeps the last 7 bytes of this one.
     pub fn with_store_tag(mut self, store_tag: [u8; 3]) -> Self {
@@ -48,6 +52,16 @@ impl ProducerId {
     /// Returns false for an import before 0.4.0.
     pub fn is_import(self) -> bool {
         self.has_store_tag() && self.get_first_index() == Self::IMPORT_INDEX
+    }
+
+    /// Returns the id under which carriers deliver the background upload `upload_id` (rule P8).
+    pub fn create_for_upload_copy(upload_id: &str) -> Self {
+        let id = Self(*Hash::compute(upload_id.as_bytes()).0.first_chunk().expect("a hash has 32 bytes"));
+        id.with_store_tag(id.get_store_tag()).with_first_index(Self::UPLOAD_COPY_INDEX)
+    }
+
+    pub fn is_upload_copy(self) -> bool {
+        self.has_store_tag() && self.get_first_index() == Self::UPLOAD_COPY_INDEX
     }
 
     /// Returns random bytes that distinguish the producers of one store.

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use pallas_codec::entry::{Operation, RecordKey, WriteId};
+use pallas_codec::entry::{Operation, ProducerId, RecordKey, WriteId};
 use pallas_codec::hash::Hash;
 use pallas_wire::attachment::{ATTACHMENT_CHUNK_BYTES, Attachment, AttachmentKey};
 use pallas_wire::compatibility::FormatLevel;
@@ -83,6 +83,22 @@ pub enum Completion {
     Written(WriteId),
     /// It was cancelled or replaced, or so many uploads have followed that the device has forgotten it.
     Unknown,
+}
+
+/// The writes with which carriers deliver a background upload (rule P8).
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct UploadCopy {
+    /// The outbox index of the placeholder.
+    pub index: u64,
+    pub last_id: WriteId,
+}
+
+impl UploadCopy {
+    pub fn new(index: u64, attachment: &Attachment) -> Self {
+        let producer = ProducerId::create_for_upload_copy(&attachment.upload_id);
+        let sequence = attachment.size.div_ceil(ATTACHMENT_CHUNK_BYTES) as u64 + 2;
+        Self { index, last_id: WriteId { producer, sequence } }
+    }
 }
 
 impl UploadPart {
@@ -296,6 +312,9 @@ impl Device {
         let upload = self.list_uploads(storage)?.into_iter().find(|upload| upload.attachment.upload_id == upload_id);
         let upload =
             upload.ok_or_else(|| ClientError::NotFound(format!("the device has no pending upload {upload_id:?}")))?;
+        if self.client.background.has_sent_copy(|attachment| attachment.upload_id == upload_id) {
+            return Err(ClientError::UploadCompleted(upload_id.to_owned()));
+        }
         self.end_upload(storage, &upload.attachment, time_ms)
     }
 

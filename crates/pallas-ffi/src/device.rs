@@ -32,6 +32,7 @@ struct RelayStatus {
     has_enrolment_proof: bool,
     peer_count: u64,
     copied_writes: u64,
+    copied_uploads: u64,
     carried_writes: u64,
 }
 

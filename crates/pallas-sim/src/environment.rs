@@ -67,6 +67,8 @@ pub enum Situation {
     CredentialRenewed,
     CopiesTampered,
     TeamDeliveredByCarrier,
+    UploadDeliveredByCarrier,
+    ObsoleteUploadCopyRejected,
 }
 
 /// Something whose occurrences a campaign reports.

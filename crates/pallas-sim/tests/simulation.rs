@@ -27,6 +27,16 @@ fn carriers_cause_no_violation_with_erasures_and_forced_recoveries() {
 }
 
 #[test]
+fn copies_of_background_uploads_cause_no_violation() {
+    let options = Options { has_relay: true, is_upload_forced: true, ..Options::default() };
+    let report = run_seeds(100..140, |seed| run_seed(seed, options));
+    assert_eq!(report.violations, [].into());
+    for situation in [Situation::UploadDeliveredByCarrier, Situation::ObsoleteUploadCopyRejected] {
+        assert!(report.occurrences.contains_key(&Counter::Site(situation)), "{situation:?} occurs in no seed");
+    }
+}
+
+#[test]
 fn partial_copies_of_records_cause_no_violation() {
     let options = Options { is_on_demand_forced: true, ..Options::default() };
     let report = run_seeds(20_240..20_280, |seed| run_seed(seed, options));

@@ -72,6 +72,11 @@ impl Attachment {
         self.key.create_progress_key(&self.upload_id)
     }
 
+    /// Turns a background upload into the copy that carriers deliver, and that back into the original (rule P8).
+    pub fn reverse_upload_id(&self) -> Self {
+        Self { upload_id: self.upload_id.chars().rev().collect(), ..self.clone() }
+    }
+
     pub fn create_chunk_key(&self, offset: usize) -> RecordKey {
         let mut key = self.create_progress_key();
         key.id += &format!("/{}", offset / ATTACHMENT_CHUNK_BYTES);

@@ -49,6 +49,8 @@ pub(super) enum Purpose {
     Schemas,
     /// Gets a record that the held receipts wait for.
     Receipts,
+    /// Shows whether a carrier has delivered the background upload whose placeholder has this outbox index.
+    Upload(u64),
 }
 
 impl Reads {
@@ -109,7 +111,9 @@ impl Client {
         let read_id = self.reads.allocate_id();
         let allow_stale = match purpose {
             Purpose::App(id) | Purpose::Fetch(id) => self.app_reads[&id].allows_stale(),
-            Purpose::Subscription | Purpose::Erasures | Purpose::Schemas | Purpose::Receipts => false,
+            Purpose::Subscription | Purpose::Erasures | Purpose::Schemas | Purpose::Receipts | Purpose::Upload(_) => {
+                false
+            }
         };
         if self.session.is_some() {
             let (query, producers) = (query.clone(), self.list_reported_producers());
@@ -123,6 +127,7 @@ impl Client {
     /// Ends every read, because the session has ended.
     pub(super) fn abandon_reads(&mut self, storage: &mut dyn Storage) -> Result<(), StorageError> {
         self.reads = Reads { last_id: self.reads.last_id, ..Reads::default() };
+        self.background.restart_inquiries();
         let read_ids = Vec::from_iter(self.app_reads.keys().copied());
         read_ids.into_iter().try_for_each(|read_id| self.fail_read(storage, read_id, ClientError::Offline))
     }
@@ -159,6 +164,7 @@ impl Client {
             (Purpose::Erasures, Ok(Some(observation))) => self.apply_erasures(storage, observation),
             (Purpose::Erasures | Purpose::Schemas, _) => Ok(()),
             (Purpose::Receipts, observation) => self.finish_receipt_fetch(now, storage, observation.ok().flatten()),
+            (Purpose::Upload(index), observation) => self.handle_upload_answer(storage, index, observation),
             (Purpose::Subscription, observation) => {
                 self.handle_subscription_answer(now, storage, sent_id, &sent.query, observation).map(drop)
             }

@@ -1,10 +1,11 @@
-//! Copies the device's pending writes to its peers, in order, and counts the copies (rule P3).
+//! Copies the device's pending writes to its peers, in order, and then its background uploads (rules P3 and P8).
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
+use pallas_codec::entry::WriteId;
 use pallas_codec::signing::PublicKey;
 use pallas_wire::identity::MemberKeyProof;
 use pallas_wire::ids::ConnectionId;
@@ -17,6 +18,7 @@ use rand_chacha::ChaCha20Rng;
 use super::pacer::{MESSAGE_BYTES, Pacer};
 use super::peers::Peers;
 use crate::Client;
+use crate::attachments::UploadCopy;
 use crate::outbox::Outbox;
 use crate::rows::{load_row, store_row};
 use crate::storage::{Storage, StorageError, Table};
@@ -37,11 +39,19 @@ const REFUSAL_DELAY: Duration = Duration::from_secs(60);
 /// The counts take an fsync, and a stale row only lowers them.
 const STORE_INTERVAL: Duration = Duration::from_secs(5);
 
+/// What a message copies, most urgent first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum CopyKind {
+    Required,
+    Optional,
+    Upload,
+}
+
 /// A message with copies that awaits its answer.
 #[derive(Clone, Copy, Debug)]
 struct Request {
-    end_index: u64,
-    is_optional: bool,
+    last_id: WriteId,
+    kind: CopyKind,
     send_time: Instant,
     deadline: Instant,
 }
@@ -52,8 +62,20 @@ struct Carrier {
     key: PublicKey,
     ranges: CarriedRanges,
     request: Option<Request>,
-    /// When the peer may get required and optional copies again.
-    retry_times: [Instant; 2],
+    /// When the peer may get each [`CopyKind`] again.
+    retry_times: [Instant; 3],
+}
+
+impl Carrier {
+    fn has_write(&self, id: WriteId) -> bool {
+        self.ranges.0.iter().any(|range| range.contains_write(id))
+    }
+
+    /// Returns how many of the first writes of `copy` the peer has.
+    fn count_upload_writes(&self, copy: UploadCopy) -> u64 {
+        let range = self.ranges.0.iter().find(|range| range.first == WriteId { sequence: 1, ..copy.last_id });
+        range.map_or(0, |range| range.last_sequence)
+    }
 }
 
 #[derive(Debug)]
@@ -63,8 +85,10 @@ pub struct Author {
     /// When to store `held_indexes`, if they have changed.
     store_time: Option<Instant>,
     carriers: BTreeMap<ConnectionId, Carrier>,
-    /// For required and for optional copies.
-    pacers: [Pacer; 2],
+    /// For each [`CopyKind`].
+    pacers: [Pacer; 3],
+    /// The outbox indexes of the uploads of which the store no longer has every chunk.
+    uncopyable_indexes: BTreeSet<u64>,
     rng: ChaCha20Rng,
 }
 
@@ -80,7 +104,14 @@ impl Author {
         let mut held_indexes = row.filter(|row| row.0 == key && !outbox.is_new).map(|row| row.1).unwrap_or_default();
         // An outbox that has lost its end reuses indexes.
         held_indexes.values_mut().for_each(|held| held.end = held.end.min(outbox.indexes().end));
-        Ok(Self { held_indexes, store_time: None, carriers: BTreeMap::new(), pacers: Default::default(), rng })
+        Ok(Self {
+            held_indexes,
+            store_time: None,
+            carriers: BTreeMap::new(),
+            pacers: Default::default(),
+            uncopyable_indexes: BTreeSet::new(),
+            rng,
+        })
     }
 
     /// Returns the end of each carrier's prefix of the pending writes, unless the carrier is revoked.
@@ -101,16 +132,31 @@ impl Author {
         end_index.map_or(0, |end_index| end_index - outbox.pending_indexes().start)
     }
 
-    /// Returns how many further carriers must connect, or `None` if every pending write has its required copies.
+    /// Returns how many further carriers must connect, or `None` if all that is pending has its required copies.
     pub fn count_lacking_carriers(&self, now: Instant, peers: &Peers, client: &Client) -> Option<usize> {
         let outbox = client.get_outbox();
-        let last_index = outbox.pending_indexes().next_back()?;
-        let holders = self.iter_held_ends(peers, outbox).filter(|&(_, end_index)| last_index < end_index);
-        let mut keys = BTreeSet::from_iter(holders.map(|(key, _)| key));
-        (keys.len() < REQUIRED_COPY_COUNT).then(|| {
-            let available = self.carriers.values().filter(|carrier| carrier.retry_times[0] <= now);
-            keys.extend(available.map(|carrier| carrier.key));
-            REQUIRED_COPY_COUNT.saturating_sub(keys.len())
+        let holders = self.iter_held_ends(peers, outbox).filter(|&(_, end_index)| end_index == outbox.indexes().end);
+        let (mut keys, mut kind) = (BTreeSet::from_iter(holders.map(|(key, _)| key)), CopyKind::Required);
+        if keys.len() >= REQUIRED_COPY_COUNT || outbox.pending_indexes().is_empty() {
+            (keys, kind) = (self.iter_uncopied_uploads(peers, client).next()?.1, CopyKind::Upload);
+        }
+        let available = self.carriers.values().filter(|carrier| carrier.retry_times[kind as usize] <= now);
+        keys.extend(available.map(|carrier| carrier.key));
+        Some(REQUIRED_COPY_COUNT.saturating_sub(keys.len()))
+    }
+
+    /// Iterates over the uploads that lack a required copy, each with its carriers.
+    fn iter_uncopied_uploads(
+        &self,
+        peers: &Peers,
+        client: &Client,
+    ) -> impl Iterator<Item = (UploadCopy, BTreeSet<PublicKey>)> {
+        client.background.iter_copies(peers.identity.peer.key).filter_map(|(copy, keys)| {
+            let keys = keys.iter().copied().filter(|&key| !peers.revocations().contains(key));
+            let is_due = keys.clone().count() < REQUIRED_COPY_COUNT
+                && !self.uncopyable_indexes.contains(&copy.index)
+                && client.background.is_active(copy.index, client.get_outbox());
+            is_due.then(|| (copy, keys.collect()))
         })
     }
 
@@ -122,23 +168,28 @@ impl Author {
     pub fn record_ranges(
         &mut self,
         now: Instant,
+        storage: &mut dyn Storage,
         peers: &Peers,
-        outbox: &Outbox,
+        client: &mut Client,
         connection: ConnectionId,
         ranges: CarriedRanges,
-    ) {
-        let Some(key) = peers.find_open(connection).map(|peer| peer.key) else { return };
+    ) -> Result<(), StorageError> {
+        let Some(key) = peers.find_open(connection).map(|peer| peer.key) else { return Ok(()) };
+        let outbox = client.get_outbox();
         let held = outbox.pending_indexes().start..find_held_end(outbox, &ranges);
         let previous = self.carriers.remove(&connection);
-        let mut retry_times = previous.as_ref().map(|carrier| carrier.retry_times).unwrap_or_default();
+        let retry_times = previous.as_ref().map(|carrier| carrier.retry_times).unwrap_or_default();
+        let mut carrier = Carrier { key, ranges, request: None, retry_times };
         if let Some(request) = previous.and_then(|carrier| carrier.request) {
-            let kind = usize::from(request.is_optional);
+            let kind = request.kind as usize;
             self.pacers[kind].record_answer(request.send_time, now, peers.count_neighbors());
-            if held.end < request.end_index {
-                retry_times[kind..].fill(now + REFUSAL_DELAY);
+            if !carrier.has_write(request.last_id) {
+                carrier.retry_times[kind..].fill(now + REFUSAL_DELAY);
             }
         }
-        self.carriers.insert(connection, Carrier { key, ranges, request: None, retry_times });
+        let has_copy = |copy: UploadCopy| carrier.count_upload_writes(copy) == copy.last_id.sequence;
+        client.background.record_carrier(storage, (peers.identity.peer.key, key), has_copy)?;
+        self.carriers.insert(connection, carrier);
         if self.held_indexes.get(&key).map_or(!held.is_empty(), |previous| *previous != held) {
             self.held_indexes.insert(key, held);
             self.store_time.get_or_insert(now + STORE_INTERVAL);
@@ -148,6 +199,7 @@ impl Author {
         {
             self.held_indexes.remove(&shortest);
         }
+        Ok(())
     }
 
     /// Sends the copies that are due, and returns the next deadline.
@@ -167,10 +219,9 @@ impl Author {
         // The messages for the required copies leave together, so that a write waits for only one interval.
         let (mut deadline, required_time) = (self.store_time, self.pacers[0].next_time);
         // The shortest prefixes go first.
-        for (connection, start_index, is_optional) in
-            self.list_targets(now, peers, client.get_outbox()).into_iter().rev()
-        {
-            let pacer_time = if is_optional { self.pacers[1].next_time } else { required_time };
+        for (connection, start_index, kind) in self.list_targets(now, peers, client.get_outbox()).into_iter().rev() {
+            let pacer_time =
+                if kind == CopyKind::Required { required_time } else { self.pacers[kind as usize].next_time };
             if now < pacer_time {
                 deadline = deadline.into_iter().chain([pacer_time]).min();
                 continue;
@@ -178,17 +229,21 @@ impl Author {
             let (copies, end_index) =
                 self.encrypt_writes(storage, peers, client.get_outbox(), start_index, create_member_key_proof())?;
             client.record_copied_writes(storage, end_index)?;
-            let (byte_count, carrier) = (copies.sum_bytes(), self.carriers.entry(connection));
-            if copies.copies.is_empty() {
-                carrier.and_modify(|carrier| carrier.retry_times = [now + REFUSAL_DELAY; 2]);
-                continue;
+            self.send_copies(now, peers, connection, kind, copies);
+        }
+        while let Some((connection, copy, sequence)) = self.find_upload_target(now, peers, client) {
+            let pacer_time = self.pacers[CopyKind::Upload as usize].next_time;
+            if now < pacer_time {
+                deadline = deadline.into_iter().chain([pacer_time]).min();
+                break;
             }
-            let timeout = ANSWER_TIMEOUT + ANSWER_TIMEOUT_PER_BYTE * byte_count as u32;
-            carrier.and_modify(|carrier| {
-                carrier.request = Some(Request { end_index, is_optional, send_time: now, deadline: now + timeout })
-            });
-            self.pacers[usize::from(is_optional)].record_message(now, byte_count, peers.count_neighbors());
-            peers.send_message(connection, PeerMessage::Custody(CustodyMessage::Store { copies, is_optional }));
+            let Some(envelope) = client.create_copy_envelope(storage, copy, sequence)? else {
+                self.uncopyable_indexes.insert(copy.index);
+                continue;
+            };
+            let content = CopyContent { member_key_proof: create_member_key_proof(), envelopes: vec![envelope] };
+            let copies = Vec::from_iter(self.encrypt_content(peers, &content));
+            self.send_copies(now, peers, connection, CopyKind::Upload, copies);
         }
         let times = self
             .carriers
@@ -197,9 +252,59 @@ impl Author {
         Ok(times.filter(|&time| time > now).chain(deadline).min())
     }
 
+    /// Without `copies`, the carrier counts as having refused them.
+    fn send_copies(
+        &mut self,
+        now: Instant,
+        peers: &mut Peers,
+        connection: ConnectionId,
+        kind: CopyKind,
+        copies: Vec<WriteCopy>,
+    ) {
+        let Some(carrier) = self.carriers.get_mut(&connection) else { return };
+        let Some(header) = copies.last().map(|copy| copy.header) else {
+            return carrier.retry_times.fill(now + REFUSAL_DELAY);
+        };
+        let copies = AuthoredCopies { chain: peers.identity.chain.clone(), copies };
+        let deadline = now + ANSWER_TIMEOUT + ANSWER_TIMEOUT_PER_BYTE * copies.sum_bytes() as u32;
+        let last_id = WriteId { sequence: header.last_sequence, ..header.first };
+        carrier.request = Some(Request { last_id, kind, send_time: now, deadline });
+        self.pacers[kind as usize].record_message(now, copies.sum_bytes(), peers.count_neighbors());
+        let is_optional = kind != CopyKind::Required;
+        peers.send_message(connection, PeerMessage::Custody(CustodyMessage::Store { copies, is_optional }));
+    }
+
+    /// Returns an idle carrier that has all pending writes, with the next write that it lacks of the oldest uncopied upload.
+    fn find_upload_target(
+        &self,
+        now: Instant,
+        peers: &Peers,
+        client: &Client,
+    ) -> Option<(ConnectionId, UploadCopy, u64)> {
+        let outbox = client.get_outbox();
+        let available =
+            self.carriers.iter().filter(|(_, carrier)| carrier.retry_times[CopyKind::Upload as usize] <= now);
+        available.clone().next()?;
+        let (&connection, carrier, copy) = self.iter_uncopied_uploads(peers, client).find_map(|(copy, keys)| {
+            // One carrier completes its copy before the next begins. The uploads spread over those with the fewest.
+            let lacking = available.clone().filter(|(_, carrier)| {
+                !keys.contains(&carrier.key) && carrier.count_upload_writes(copy) < copy.last_id.sequence
+            });
+            let get_rank = |carrier: &Carrier| {
+                let is_sending = carrier.request.is_some_and(|request| request.kind == CopyKind::Upload);
+                (carrier.count_upload_writes(copy), is_sending, Reverse(carrier.ranges.0.len()))
+            };
+            lacking
+                .max_by_key(|(_, carrier)| get_rank(carrier))
+                .map(|(connection, carrier)| (connection, carrier, copy))
+        })?;
+        let is_idle = carrier.request.is_none() && find_held_end(outbox, &carrier.ranges) == outbox.indexes().end;
+        is_idle.then(|| (connection, copy, carrier.count_upload_writes(copy) + 1))
+    }
+
     /// Lists the idle carriers that lack a pending write, longest prefix first, each with the index of that write and
-    /// whether its copy is optional.
-    fn list_targets(&self, now: Instant, peers: &Peers, outbox: &Outbox) -> Vec<(ConnectionId, u64, bool)> {
+    /// the kind of its copy.
+    fn list_targets(&self, now: Instant, peers: &Peers, outbox: &Outbox) -> Vec<(ConnectionId, u64, CopyKind)> {
         let end_index = outbox.indexes().end;
         let available = self.carriers.iter().filter(|(_, carrier)| carrier.retry_times[0] <= now);
         let mut carriers =
@@ -216,7 +321,7 @@ impl Author {
             let is_optional = holders.len() >= REQUIRED_COPY_COUNT;
             holders.push(carrier.key);
             if carrier.request.is_none() && (!is_optional || peers.is_team() && carrier.retry_times[1] <= now) {
-                targets.push((connection, held_end, is_optional));
+                targets.push((connection, held_end, if is_optional { CopyKind::Optional } else { CopyKind::Required }));
             }
         }
         targets
@@ -230,13 +335,9 @@ impl Author {
         outbox: &Outbox,
         start_index: u64,
         member_key_proof: Option<MemberKeyProof>,
-    ) -> Result<(AuthoredCopies, u64), StorageError> {
-        let identity = &peers.identity;
-        let (mut copies, mut index) =
-            (AuthoredCopies { chain: identity.chain.clone(), copies: Vec::new() }, start_index);
-        let Some((proof, site_key)) = peers.find_proof().zip(peers.find_site_key()) else { return Ok((copies, index)) };
-        let origin = CopyOrigin { genesis: proof.genesis, chain: &identity.chain };
-        while index < outbox.indexes().end && copies.sum_bytes() < MESSAGE_BYTES {
+    ) -> Result<(Vec<WriteCopy>, u64), StorageError> {
+        let (mut copies, mut index, mut byte_count) = (Vec::new(), start_index, 0);
+        while index < outbox.indexes().end && byte_count < MESSAGE_BYTES {
             // A bulk write has a copy of its own, so that a carrier can refuse it and keep the records before it.
             let end_index = outbox.find_next_bulk_index(index).max(index + 1);
             let (mut content, mut raw_bytes) = (CopyContent { member_key_proof, envelopes: Vec::new() }, 0);
@@ -249,15 +350,23 @@ impl Author {
                     break;
                 }
             }
-            let Some(copy) = WriteCopy::encrypt(&content, origin, site_key, &identity.signing_key, &mut self.rng)
-            else {
-                break;
-            };
-            index += content.envelopes.len() as u64;
-            copies.copies.push(copy);
+            let Some(copy) = self.encrypt_content(peers, &content) else { break };
+            (index, byte_count) = (index + content.envelopes.len() as u64, byte_count + copy.size_bytes());
+            copies.push(copy);
         }
         Ok((copies, index))
     }
+
+    fn encrypt_content(&mut self, peers: &Peers, content: &CopyContent) -> Option<WriteCopy> {
+        let origin = CopyOrigin { genesis: peers.find_proof()?.genesis, chain: &peers.identity.chain };
+        WriteCopy::encrypt(content, origin, peers.find_site_key()?, &peers.identity.signing_key, &mut self.rng)
+    }
+}
+
+/// Iterates over the uploads that can have a copy, each with the number of its carriers that are not revoked.
+pub fn iter_copy_counts(peers: &Peers, client: &Client) -> impl Iterator<Item = (UploadCopy, usize)> {
+    let count_carriers = |keys: &[PublicKey]| keys.iter().filter(|&&key| !peers.revocations().contains(key)).count();
+    client.background.iter_copies(peers.identity.peer.key).map(move |(copy, keys)| (copy, count_carriers(keys)))
 }
 
 /// Returns the index of the first pending write that `ranges` lack.

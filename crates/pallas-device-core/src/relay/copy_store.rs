@@ -93,7 +93,7 @@ impl Series {
 #[derive(Debug, Default)]
 pub struct CopyStore {
     series: BTreeMap<SeriesId, Series>,
-    /// The number of writes in the copies, if it has been counted since their last change.
+    /// The number of writes in the copies, if it has been counted since their last change. An upload counts as one.
     write_count: std::cell::Cell<Option<u64>>,
     /// The authors that have lost a copy to damage or to a lack of space, and are yet to be told.
     pub outdated_authors: BTreeSet<PublicKey>,
@@ -125,7 +125,10 @@ impl CopyStore {
     }
 
     pub fn count_writes(&self) -> u64 {
-        let sizes = self.iter_ranges(|_| true).map(|range| range.last_sequence + 1 - range.first.sequence);
+        let sizes = self.iter_ranges(|_| true).map(|range| match range.first.producer.is_upload_copy() {
+            true => 1,
+            false => range.last_sequence + 1 - range.first.sequence,
+        });
         let write_count = self.write_count.get().unwrap_or_else(|| sizes.fold(0, u64::saturating_add));
         self.write_count.set(Some(write_count));
         write_count
@@ -168,8 +171,9 @@ impl CopyStore {
         if known.is_some_and(|series| series.find_missing_sequence(sequences.clone()).is_none()) {
             return Ok(true);
         }
+        let max_series_count = if id.1.is_upload_copy() { MAX_RANGE_COUNT / 2 } else { MAX_RANGE_COUNT };
         if !has_space(storage, copy.size_bytes(), is_optional || copy.header.is_bulk)
-            || known.map_or(self.series.len() >= MAX_RANGE_COUNT, |series| series.row.chain != chain)
+            || known.map_or(self.series.len() >= max_series_count, |series| series.row.chain != chain)
         {
             return Ok(false);
         }
@@ -258,7 +262,8 @@ impl CopyStore {
         self.write_count.take();
     }
 
-    /// Deletes discarded copies, and the newest ones while other tables need their space. Returns whether more work is due.
+    /// Deletes discarded copies, and while other tables need their space the newest ones, first of uploads.
+    /// Returns whether more work is due.
     pub fn delete_due_copies(&mut self, storage: &mut dyn Storage) -> Result<bool, StorageError> {
         let mut deletion_count = 0;
         for series in self.series.values_mut() {
@@ -272,7 +277,11 @@ impl CopyStore {
         }
         while deletion_count < MAX_DELETION_COUNT
             && storage.has_excess_custody()
-            && let Some(series) = self.series.values_mut().max_by_key(|series| series.copies.len())
+            && let Some(series) = self
+                .series
+                .values_mut()
+                .filter(|series| !series.copies.is_empty())
+                .max_by_key(|series| (series.row.id.1.is_upload_copy(), series.copies.len()))
             && let Some((&last, _)) = series.copies.last_key_value()
         {
             series.delete_copy(storage, last)?;

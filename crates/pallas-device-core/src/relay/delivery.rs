@@ -20,6 +20,7 @@ pub struct Delivery {
     start_time: Option<Instant>,
     /// The number of ranges in the last inventory, unless it is outdated.
     reported_range_count: Option<usize>,
+    is_uploading: bool,
     pub requests: Vec<CustodyRequest>,
 }
 
@@ -27,6 +28,7 @@ pub struct Delivery {
 pub struct ReportConditions {
     pub time_ms: i64,
     pub has_pending_writes: bool,
+    pub has_copied_uploads: bool,
     /// Keeps the inventories of a large site out of the first seconds of service.
     pub min_delay: Duration,
 }
@@ -48,6 +50,9 @@ impl Delivery {
     ) -> Result<Option<Instant>, StorageError> {
         if peers.find_proof().is_none() && !std::mem::replace(&mut self.is_proof_requested, true) {
             self.requests.push(CustodyRequest::RequestProof);
+        }
+        if std::mem::replace(&mut self.is_uploading, conditions.has_copied_uploads) != self.is_uploading {
+            self.requests.push(CustodyRequest::SetUploading(self.is_uploading));
         }
         let delay = if conditions.has_pending_writes { MAX_INVENTORY_DELAY } else { conditions.min_delay };
         let due_time = *self.start_time.get_or_insert(now) + delay;

@@ -103,7 +103,9 @@ impl Forwarding {
     fn send_inventories(&mut self, peers: &mut Peers, copies: &CopyStore) {
         let (connections, keys): (Vec<_>, Vec<_>) = peers.iter_open().map(|(id, peer)| (id, peer.key)).unzip();
         let ranges = copies.iter_ranges(|author| !keys.contains(&author));
-        let inventory = CarriedRanges::from_iter(ranges.filter(|range| !copies.is_reported(range)));
+        // Further copies of uploads would take the space of their first two.
+        let ranges = ranges.filter(|range| !copies.is_reported(range) && !range.first.producer.is_upload_copy());
+        let inventory = CarriedRanges::from_iter(ranges);
         for connection in connections {
             let sent_inventory = &mut self.exchanges.entry(connection).or_default().sent_inventory;
             if *sent_inventory != inventory {

@@ -29,7 +29,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
 use self::activity::Activity;
-use self::author::Author;
+use self::author::{Author, iter_copy_counts};
 use self::copy_store::CopyStore;
 use self::delivery::{Delivery, ReportConditions};
 use self::forwarding::Forwarding;
@@ -78,6 +78,9 @@ pub struct RelayStatus {
     pub peer_count: u64,
     /// The pending writes of this device that at least one other has stored.
     pub copied_writes: u64,
+    /// The same for its background uploads.
+    #[serde(default)]
+    pub copied_uploads: u64,
     /// The writes of other devices that this one has stored.
     pub carried_writes: u64,
 }
@@ -122,15 +125,17 @@ impl Device {
     }
 
     /// Returns how many other devices have said that they store the pending write `write_id`, and each one before it.
-    /// It is 0 for the placeholder of a background upload, whose content no other device has.
+    /// The placeholder of a background upload counts only with the content.
     pub fn count_copies(&self, write_id: WriteId) -> u32 {
         let outbox = self.client.get_outbox();
         let index = outbox.producers.find_index(write_id).filter(|index| outbox.pending_indexes().contains(index));
-        self.relay
-            .as_ref()
-            .filter(|_| !self.client.background.has_placeholder(write_id))
-            .zip(index)
-            .map_or(0, |(relay, index)| relay.author.count_copies(&relay.peers, outbox, index))
+        let Some((Relay { author, peers, .. }, index)) = self.relay.as_ref().zip(index) else { return 0 };
+        let mut copy_count = author.count_copies(peers, outbox, index);
+        if self.client.background.has_placeholder(write_id) {
+            let upload = iter_copy_counts(peers, &self.client).find(|(copy, _)| copy.index == index);
+            copy_count = copy_count.min(upload.map_or(0, |(_, count)| count as u32));
+        }
+        copy_count
     }
 
     pub(crate) fn get_relay_status(&self) -> RelayStatus {
@@ -138,6 +143,7 @@ impl Device {
             has_enrolment_proof: relay.peers.find_proof().is_some(),
             peer_count: relay.peers.iter_open().count() as u64,
             copied_writes: relay.author.count_copied_writes(&relay.peers, self.client.get_outbox()),
+            copied_uploads: iter_copy_counts(&relay.peers, &self.client).filter(|&(_, count)| count > 0).count() as u64,
             carried_writes: relay.copies.count_writes(),
         })
     }
@@ -211,6 +217,7 @@ impl Device {
             let conditions = ReportConditions {
                 time_ms: client.ages.time_ms,
                 has_pending_writes: status.pending_write_count > 0,
+                has_copied_uploads: client.background.has_sent_copy(|_| true),
                 min_delay: if acceptor.is_in_background { Duration::ZERO } else { site_delay },
             };
             deadlines.push(delivery.send_due_requests(now, storage, peers, copies, conditions)?);
@@ -267,13 +274,13 @@ impl Relay {
         &mut self,
         now: Instant,
         storage: &mut dyn Storage,
-        client: &Client,
+        client: &mut Client,
         connection: ConnectionId,
         message: CustodyMessage,
     ) -> Result<(), StorageError> {
         match message {
             CustodyMessage::Stored(ranges) => {
-                self.author.record_ranges(now, &self.peers, client.get_outbox(), connection, ranges);
+                self.author.record_ranges(now, storage, &self.peers, client, connection, ranges)?;
             }
             CustodyMessage::Store { copies, is_optional } => {
                 self.store_copies(storage, connection, &copies, is_optional)?;

@@ -131,8 +131,8 @@ fn add_device_findings(status: &Status, waiting_write: Option<Detail>, mut findi
             first.add_detail(Detail::WaitingOnDevice { count: status.pending_writes });
         }
         if !status.has_quorum {
-            // The content of a background upload has no copy.
-            match status.pending_writes.saturating_sub(status.relay.copied_writes).max(status.background_uploads) {
+            let uncopied_uploads = status.background_uploads.saturating_sub(status.relay.copied_uploads);
+            match status.pending_writes.saturating_sub(status.relay.copied_writes).max(uncopied_uploads) {
                 0 if status.pending_writes == 0 => {}
                 0 => first.add_detail(Detail::AllCopied),
                 count => first.add_detail(Detail::OnlyOnDevice { count }),

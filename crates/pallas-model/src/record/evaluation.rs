@@ -12,7 +12,7 @@ use pallas_wire::write::{AdmittedWrite, Change, Permission, Receipt, Rules};
 use super::hidden_attachments::{has_unseen_attachment, is_checked_deletion};
 use super::log_reader::LogReader;
 use super::open_record::OpenRecord;
-use super::placeholders::is_superseded_completion;
+use super::placeholders::{is_obsolete_copy, is_superseded_completion};
 use super::provenance::Reader;
 use super::replay::KeyState;
 use super::untagged_producers::InheritedWrites;
@@ -125,7 +125,7 @@ impl<'a, L: LogReader + ?Sized> Evaluator<'a, L> {
             Some(record) => Ok(record.get_replay().clone().into_state()),
             None => self.log.read_key_state(key, self.log.get_last_position()),
         };
-        if is_superseded_completion(admitted, read_state)? {
+        if is_superseded_completion(admitted, read_state)? || is_obsolete_copy(admitted, read_state)? {
             return Ok(Some(Outcome::Conflict));
         }
         // A salvaged write has taken effect in a branch whose format level the site has reached.

@@ -18,6 +18,18 @@ pub fn is_placeholder_superseded<Error>(
         || read_state(&upload.create_progress_key())?.get_deletion_position().is_some())
 }
 
+/// Returns whether `admitted` belongs to the copy of an upload that its author has completed or ended (rule P8).
+pub(super) fn is_obsolete_copy<Error>(
+    admitted: &AdmittedWrite,
+    read_state: impl Fn(&RecordKey) -> Result<KeyState, Error>,
+) -> Result<bool, Error> {
+    let mut changes = admitted.write.changes.iter().filter(|_| admitted.write.id.producer.is_upload_copy());
+    let Some(copy) = changes.find_map(|change| Attachment::parse(&change.key, &change.value)) else { return Ok(false) };
+    let state = read_state(&copy.reverse_upload_id().create_progress_key())?;
+    let progress = state.to_record().and_then(|record| serde_json::from_slice::<serde_json::Value>(&record.value).ok());
+    Ok(state.get_deletion_position().is_some() || progress.is_some_and(|progress| !progress["final_write"].is_null()))
+}
+
 /// Returns whether `admitted` completes a background upload after a later placeholder, upload or deletion of its name.
 pub(super) fn is_superseded_completion<Error>(
     admitted: &AdmittedWrite,
@@ -35,6 +47,8 @@ pub(super) fn is_superseded_completion<Error>(
     let state = read_state(&deletion.key)?;
     // Only a forced recovery can have lost the placeholder. A later completion deletes it.
     let Some(placeholder) = state.to_record() else { return Ok(state.get_deletion_position().is_some()) };
-    Ok(Attachment::parse(&deletion.key, &placeholder.value).is_none_or(|named| named.upload_id != upload.upload_id)
+    let original =
+        if admitted.write.id.producer.is_upload_copy() { upload.reverse_upload_id() } else { upload.clone() };
+    Ok(Attachment::parse(&deletion.key, &placeholder.value).is_none_or(|named| named.upload_id != original.upload_id)
         || is_placeholder_superseded(&upload, placeholder.version, read_state)?)
 }

@@ -8,6 +8,7 @@ use std::time::Duration;
 use pallas_codec::entry::{ProducerId, WriteId, WritePosition};
 use pallas_codec::hash::Hash;
 use pallas_codec::key_wrapping::SitePublicKey;
+use pallas_codec::signing::PublicKey;
 use pallas_wire::client_message::ClientReply;
 use pallas_wire::envelope::Envelope;
 use pallas_wire::identity::{Peer, RevocationList, Role};
@@ -91,6 +92,10 @@ pub struct Custody {
     deliveries: BTreeMap<ConnectionId, Delivery>,
     /// For each producer of a connected author: its first missing sequence, and since when that is missing.
     author_progress: HashMap<ProducerId, (u64, Instant)>,
+    /// The authors whose background uploads need no carrier while they are connected.
+    uploading_connections: BTreeSet<ConnectionId>,
+    /// For the copy of each upload, the last sequence that is known to have had an effect. Only the next is fetched.
+    effective_sequences: HashMap<ProducerId, u64>,
     source_count: u64,
     pub next_deadline: Option<Instant>,
 }
@@ -98,11 +103,20 @@ pub struct Custody {
 impl Custody {
     pub fn remove_connection(&mut self, connection: ConnectionId) {
         self.inventories.remove(&connection);
+        self.uploading_connections.remove(&connection);
         if let Some(Delivery { deadline, state: DeliveryState::Requested { .. }, .. }) =
             self.deliveries.get_mut(&connection)
         {
             *deadline = Instant::default();
         }
+    }
+
+    /// Returns whether `write_id` belongs to the copy of an upload that must not continue now (rule P8).
+    fn is_upload_held(&self, context: &Context, author: PublicKey, write_id: WriteId) -> bool {
+        let mut sessions = self.uploading_connections.iter().filter_map(|connection| context.sessions.get(connection));
+        write_id.producer.is_upload_copy()
+            && (write_id.sequence > 1 + self.effective_sequences.get(&write_id.producer).unwrap_or(&0)
+                || sessions.any(|session| session.peer.key == author))
     }
 
     /// Gives `state` to the unlogged ranges of `carrier` that have the write of `cursor`.
@@ -149,6 +163,12 @@ impl Service {
                 let ranges = ranges.into_iter().map(|range| (range, RangeState::Unlogged(context.now)));
                 self.custody.inventories.insert(connection, ranges.collect());
             }
+            CustodyRequest::SetUploading(true) => _ = self.custody.uploading_connections.insert(connection),
+            CustodyRequest::SetUploading(false) => {
+                self.custody.uploading_connections.remove(&connection);
+                // The author's last completion gets the time to enter the log.
+                self.custody.author_progress.retain(|producer, _| !producer.is_upload_copy());
+            }
             CustodyRequest::Deliver(copies) => {
                 let Some(&Delivery { cursor, state: DeliveryState::Requested { turn }, .. }) =
                     self.custody.deliveries.get(&connection)
@@ -157,6 +177,9 @@ impl Service {
                 };
                 turn.into_iter().for_each(|turn| context.link.scheduler.finish_turn(context.now, turn));
                 self.custody.deliveries.remove(&connection);
+                if self.custody.is_upload_held(context, cursor.author, cursor.write_id) {
+                    return;
+                }
                 match self.queue_copies(context, site, cursor, &copies, find_shared_position) {
                     Some(state) => {
                         let deadline = context.now + DELIVERY_TIMEOUT;
@@ -228,7 +251,9 @@ impl Service {
                     envelopes.push(envelope);
                 }
             }
-            if raw_bytes >= context.config.archive.bundle_raw_bytes {
+            if raw_bytes >= context.config.archive.bundle_raw_bytes
+                || cursor.write_id.producer.is_upload_copy() && !envelopes.is_empty()
+            {
                 break;
             }
         }
@@ -239,7 +264,7 @@ impl Service {
         site.revocations.is_revoked(author) || self.is_enrolment_refused(site.revocations, author)
     }
 
-    /// Records where the log has the last writes of the ranges of `carrier`.
+    /// Records where the log has the last writes of the ranges of `carrier`. A rejected write ends the copy of an upload.
     pub(super) fn record_carried_receipts(
         &mut self,
         carrier: ConnectionId,
@@ -247,8 +272,19 @@ impl Service {
         receipts: &[Receipt],
     ) {
         let positions = HashMap::<_, _>::from_iter(receipts.iter().map(|receipt| (receipt.write_id, receipt.position)));
+        let mut rejection_positions = HashMap::new();
+        for receipt in receipts.iter().filter(|receipt| receipt.write_id.producer.is_upload_copy()) {
+            if receipt.outcome.is_effective() {
+                self.custody.effective_sequences.insert(receipt.write_id.producer, receipt.write_id.sequence);
+                self.custody.next_deadline = Some(Instant::default());
+            } else {
+                rejection_positions.insert(receipt.write_id.producer, receipt.position);
+            }
+        }
         for (range, state) in self.custody.inventories.get_mut(&carrier).into_iter().flatten() {
-            if *state == RangeState::AwaitingReceipt && write_ids.contains(&range.get_last_id()) {
+            if let Some(&position) = rejection_positions.get(&range.first.producer) {
+                *state = RangeState::Logged(position);
+            } else if *state == RangeState::AwaitingReceipt && write_ids.contains(&range.get_last_id()) {
                 // A write that is admitted and not yet applied has no receipt.
                 *state =
                     RangeState::Logged(positions.get(&range.get_last_id()).copied().unwrap_or(self.log.end().write));
@@ -323,11 +359,17 @@ impl Service {
         for (&carrier, ranges) in &mut self.custody.inventories {
             let mut write_ids = Vec::new();
             for (range, state) in ranges.iter_mut() {
-                if matches!(state, RangeState::Unlogged(_) | RangeState::Failed(_))
-                    && self.admission.producers.has_reached(range.get_last_id())
-                {
+                let (producer, producers) = (range.first.producer, &self.admission.producers);
+                let logged_sequence = producers.get_next_id(producer).sequence - 1;
+                if !matches!(state, RangeState::Unlogged(_) | RangeState::Failed(_)) {
+                    continue;
+                } else if producers.has_reached(range.get_last_id()) {
                     *state = RangeState::AwaitingReceipt;
                     write_ids.push(range.get_last_id());
+                } else if producer.is_upload_copy()
+                    && logged_sequence > *self.custody.effective_sequences.get(&producer).unwrap_or(&0)
+                {
+                    write_ids.push(WriteId { producer, sequence: logged_sequence });
                 }
             }
             if !write_ids.is_empty() {
@@ -370,9 +412,10 @@ impl Service {
     /// Lists the carried writes that could enter the log next, and whose authors have had their chance.
     fn list_due_cursors(&mut self, context: &Context, site: &CustodyContext) -> Vec<(ConnectionId, CopyCursor)> {
         let (now, producers) = (context.now, &self.admission.producers);
-        let Custody { inventories, author_progress, .. } = &mut self.custody;
-        if author_progress.len() > MAX_WATCHED_PRODUCER_COUNT {
+        let Custody { inventories, author_progress, effective_sequences, .. } = &mut self.custody;
+        if author_progress.len().max(effective_sequences.len()) > MAX_WATCHED_PRODUCER_COUNT {
             author_progress.clear();
+            effective_sequences.clear();
         }
         let connected_keys = BTreeSet::from_iter(context.sessions.values().map(|session| session.peer.key));
         let mut cursors = Vec::new();
@@ -402,6 +445,7 @@ impl Service {
                 cursors.push((carrier, CopyCursor { author: range.author, write_id }));
             }
         }
+        cursors.retain(|(_, cursor)| !self.custody.is_upload_held(context, cursor.author, cursor.write_id));
         cursors
     }
 }

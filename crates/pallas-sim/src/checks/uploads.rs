@@ -30,6 +30,8 @@ pub(crate) struct IssuedUpload {
     pub attachment: Attachment,
     /// The first write of a background upload.
     pub placeholder: Option<WriteId>,
+    /// Whether this is the copy that carriers deliver (rule P8).
+    pub is_copy: bool,
 }
 
 #[derive(Default)]
@@ -66,19 +68,28 @@ impl UploadMonitor {
         is_accepted: impl Fn(WriteId) -> bool,
     ) {
         let Some((entry, earlier)) = log.split_last() else { return };
-        let Some(IssuedUpload { attachment, placeholder, .. }) = self.find_upload(entry) else { return };
-        let upload_id = &attachment.upload_id;
+        let Some(IssuedUpload { attachment, placeholder, is_copy, .. }) = self.find_upload(entry) else { return };
+        let original = if *is_copy { attachment.reverse_upload_id() } else { attachment.clone() };
+        let upload_id = &original.upload_id;
+        if *is_copy && entry.outcome == Outcome::Conflict {
+            environment.record_situation(Situation::ObsoleteUploadCopyRejected);
+        }
         if entry.key.collection == CHUNK_COLLECTION && !is_progress_key(&entry.key) {
             let mut offsets = (0..attachment.size).step_by(ATTACHMENT_CHUNK_BYTES);
             let offset = offsets.find(|&offset| attachment.create_chunk_key(offset) == entry.key);
-            let size = offset.map(|offset| ATTACHMENT_CHUNK_BYTES.min(attachment.size - offset));
-            let is_intact = size.is_some_and(|size| entry.value == generate_chunk(&entry.key.id, size));
+            let is_intact = offset.is_some_and(|offset| {
+                let size = ATTACHMENT_CHUNK_BYTES.min(attachment.size - offset);
+                entry.value == generate_chunk(&original.create_chunk_key(offset).id, size)
+            });
             environment.require(Check::Rule("A1"), is_intact, format_args!("chunk {:?} is altered", entry.key.id));
         }
         if entry.key.collection != ATTACHMENT_COLLECTION || !entry.outcome.is_effective() {
             return;
         }
         environment.record_situation(Situation::AttachmentPublished);
+        if *is_copy {
+            environment.record_situation(Situation::UploadDeliveredByCarrier);
+        }
         let has_chunk = |offset| {
             let last = earlier.iter().rfind(|other| other.key == attachment.create_chunk_key(offset));
             last.is_some_and(|last| last.outcome.is_effective() && last.operation == Operation::Put)
@@ -119,14 +130,19 @@ impl UploadMonitor {
     /// Iterates over the background uploads whose placeholders `log` has, but neither their completions nor their ends.
     /// A device with a full outbox cancels an upload without logging that.
     pub fn iter_unfinished<'a>(&'a self, log: &'a [LogEntry]) -> impl Iterator<Item = &'a IssuedUpload> {
-        self.issued.values().filter(|upload| {
+        self.issued.values().filter(|upload| !upload.is_copy).filter(|upload| {
+            let is_delivery = |entry: &LogEntry| {
+                entry.key.collection == ATTACHMENT_COLLECTION
+                    && entry.outcome.is_effective()
+                    && Attachment::parse(&entry.key, &entry.value) == Some(upload.attachment.reverse_upload_id())
+            };
             let key = upload.attachment.create_progress_key();
             let is_end = |entry: &LogEntry| {
                 entry.key == key
                     && Attachment::parse(&key, &entry.value).is_none_or(|state| state.size == upload.attachment.size)
             };
             log.iter().any(|entry| Some(entry.write_id) == upload.placeholder)
-                && !log.iter().any(is_end)
+                && !log.iter().any(|entry| is_end(entry) || is_delivery(entry))
                 && self.cancellations.get(&upload.attachment.upload_id) != Some(&None)
         })
     }

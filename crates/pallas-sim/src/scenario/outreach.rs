@@ -33,6 +33,10 @@ impl Scenario<'_> {
         // A restart ends the connections to the servers, and the authors' writes then span two producers.
         for _ in 0..2 {
             team.iter().for_each(|&index| self.world.crash_device(index, Some(Duration::ZERO)));
+            if !self.world.history.uploads.issued.is_empty() {
+                self.world.environment.settings.upload_count += authors.len();
+                authors.iter().for_each(|&index| self.world.issue_upload_request(index));
+            }
             self.world.has_workload = true;
             self.world.run_for(WORK_DURATION)?;
             self.world.has_workload = false;

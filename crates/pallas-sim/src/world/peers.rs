@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use pallas_codec::entry::WriteId;
+use pallas_codec::entry::{LogEntry, WriteId};
 use pallas_codec::key_wrapping::SitePublicKey;
 use pallas_codec::keyring::KeyId;
 use pallas_device_core::{Input, PeerInput, PeerOutput, RelayIdentity};
@@ -164,6 +164,12 @@ impl World {
             if let (FAULTY_CARRIER, PeerMessage::Custody(CustodyMessage::Forward(copies))) = (index, &mut message) {
                 self.tamper_with_copies(copies);
             }
+            if let PeerMessage::Custody(CustodyMessage::Store { copies, .. }) = &message
+                && copies.copies.iter().any(|copy| copy.header.first.producer.is_upload_copy())
+            {
+                let envelopes = self.decrypt_copies(copies).into_iter().flat_map(|content| content.envelopes);
+                envelopes.for_each(|envelope| self.register_upload_copy(index, envelope.write));
+            }
             let Some(connection) = &mut self.peers.connections[id.0 as usize] else { continue };
             let end = usize::from(connection.devices[1] == index);
             let description = format_args!("d{index} sends a message to a device that it knows to be revoked");
@@ -234,7 +240,12 @@ impl World {
     fn check_released_write(&mut self, epoch: Epoch, write_id: WriteId) {
         let committed = self.monitor.register.get_committed_value();
         if let Some(value) = committed.filter(|value| epoch.branch() == 0 && value.version().epoch.branch() == 0) {
-            let is_sealed = self.history.list_writes(0, value.archive.sealed.write).contains(&write_id);
+            // A rejected write ends the copy of an upload.
+            let mut sealed = self.history.get_entries(0).iter().take(value.archive.sealed.write.0 as usize);
+            let is_end =
+                |entry: &LogEntry| entry.write_id.producer == write_id.producer && !entry.outcome.is_effective();
+            let is_sealed = self.history.list_writes(0, value.archive.sealed.write).contains(&write_id)
+                || write_id.producer.is_upload_copy() && sealed.any(is_end);
             self.environment.require(
                 Check::Rule("P5"),
                 is_sealed,

@@ -36,7 +36,7 @@ const UPLOAD_PHASES: [Phase; 6] = [
 ];
 
 impl World {
-    pub(super) fn issue_upload_request(&mut self, index: usize) {
+    pub fn issue_upload_request(&mut self, index: usize) {
         let (settings, rng) = (&mut self.environment.settings, &mut self.environment.rng);
         settings.upload_count -= 1;
         let collection = if settings.has_erasures && rng.random() { ERASABLE_COLLECTION } else { "scans" };
@@ -80,6 +80,7 @@ impl World {
             time: self.environment.now,
             attachment: attachment.clone(),
             placeholder: None,
+            is_copy: false,
         };
         let upload = self.history.uploads.issued.entry(attachment.upload_id.clone()).insert_entry(issued).key().clone();
         self.fault_plan.last_author = Some(index);
@@ -139,6 +140,20 @@ impl World {
         let writes =
             self.devices.iter().filter_map(|node| list_pending_upload_writes(node.machine()?, &node.storage).ok());
         writes.flatten().filter(|write| !write.is_bulk()).map(|write| write.size_bytes()).max().unwrap_or(0)
+    }
+
+    /// Tells the history of a write of an upload's copy, which the device at `index` has given to a carrier.
+    pub(super) fn register_upload_copy(&mut self, index: usize, write: Write) {
+        let copy = write.changes.iter().find_map(|change| Attachment::parse(&change.key, &change.value));
+        let copy = copy.expect("each write of a copy has its progress");
+        let original = &self.history.uploads.issued[&copy.reverse_upload_id().upload_id];
+        let issued = IssuedUpload { attachment: original.attachment.reverse_upload_id(), is_copy: true, ..*original };
+        self.history.uploads.issued.insert(copy.upload_id, issued);
+        if let UploadWrite::New =
+            self.history.register_upload_write(write.id, index, write.predecessor(), write.changes)
+        {
+            self.history.forbidden_writes.extend(self.is_revocation_committed(index).then_some(write.id));
+        }
     }
 
     /// Tells the history of the writes that the device at `index` has added to its uploads, or has replaced.

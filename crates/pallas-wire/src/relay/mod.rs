@@ -90,6 +90,8 @@ pub enum CustodyRequest {
     Inventory(CarriedRanges),
     /// The one answer to [`CustodyReply::Fetch`].
     Deliver(AuthoredCopies),
+    /// Whether the device is sending background uploads of which carriers may have copies. Those then wait (rule P8).
+    SetUploading(bool),
 }
 
 /// A message from a server to a device. From release 0.5.

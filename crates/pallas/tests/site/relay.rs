@@ -149,20 +149,73 @@ fn a_phone_of_another_team_delivers_the_records_and_the_photo_of_a_phone_that_it
     assert_eq!(devices[0].read_attachment("patients/ana/attachments/photo"), Some(photo));
 }
 
+const PHOTO_PATH: &str = "patients/ana/attachments/photo";
+
+/// Has the first of `phones` take a photo in the background, and returns it once all others have a copy.
+fn take_copied_photo(site: &mut Site, phones: &mut [Phone]) -> Vec<u8> {
+    start_team_in_field(site, &mut phones[..1]);
+    let (author, photo) = (&phones[0].node, Vec::from_iter((0..600_000).map(|_| rand::random::<u8>())));
+    author.enqueue_write("PUT", "patients/ana", &json!({"name": "Ana"}));
+    let request = author.build_request("PUT", &format!("/v1/records/{PHOTO_PATH}?background=true"));
+    let upload: Value = request.body(photo.clone()).send().unwrap().json().unwrap();
+    start_team_in_field(site, phones);
+    phones[0].wait_for_copy_count(upload["write_id"].as_str().unwrap(), phones.len() - 1);
+    phones[0].node.wait_for_page_text("Another device has a copy of each waiting change.");
+    photo
+}
+
+/// Waits until `phone` has saved all, and no longer stores anything for others.
+fn wait_until_settled(phone: &Phone) {
+    wait_until("the phone has no pending write, upload or copy", || {
+        let status = phone.node.get_status();
+        [&status["pending_writes"], &status["background_uploads"], &status["relay"]["carried_writes"]] == [0; 3]
+    });
+}
+
+/// Returns the outcomes of the logged versions of attachments.
+fn read_attachment_outcomes(reader: &Node) -> Vec<Value> {
+    let (_, page) = reader.retry_get("/v1/changes?collection=_attachments&after=0");
+    page["items"].as_array().unwrap().iter().map(|item| item["outcome"].clone()).collect()
+}
+
 #[test]
-fn a_background_upload_is_not_reported_as_copied() {
-    let (mut site, _primary, _devices) = Site::start(SITE_DEVICE_COUNT);
-    let mut phones = enrol_team(&mut site, ["author", "colleague"].map(String::from));
-    start_team_in_field(&mut site, &mut phones);
-    let author = &phones[0];
-    author.node.enqueue_write("PUT", "patients/ana", &json!({"name": "Ana"}));
-    let request = author.node.build_request("PUT", "/v1/records/patients/ana/attachments/photo?background=true");
-    let upload: Value = request.body(vec![7; 100_000]).send().unwrap().json().unwrap();
+fn a_carrier_delivers_a_background_upload_and_its_author_adds_no_duplicate() {
+    let (mut site, _primary, devices) = Site::start(SITE_DEVICE_COUNT);
+    let mut phones = enrol_team(&mut site, ["author", "first", "second"].map(String::from));
+    let photo = take_copied_photo(&mut site, &mut phones);
+    let upload_id = phones[0].node.send_get("/v1/uploads").1["items"][0]["upload_id"].take();
+    let path = format!("/v1/uploads/{}", upload_id.as_str().unwrap());
+    assert_eq!(phones[0].node.build_request("DELETE", &path).send().unwrap().status(), 400);
+    phones.iter_mut().for_each(|phone| phone.node.kill());
 
-    author.wait_for_copy_count(&author.register_people(1)[0], 1);
+    phones[2].start_at_site(&mut site);
 
-    author.wait_for_copy_count(upload["write_id"].as_str().unwrap(), 0);
-    author.node.wait_for_page_text("No other device has a copy of 1 change.");
+    wait_until("the carrier has delivered the photo", || {
+        devices[0].read_attachment(PHOTO_PATH).as_ref() == Some(&photo)
+    });
+    for phone in &mut phones[..2] {
+        phone.start_at_site(&mut site);
+        wait_until_settled(phone);
+    }
+    assert_eq!(phones[0].node.read_attachment(PHOTO_PATH), Some(photo));
+    assert_eq!(read_attachment_outcomes(&devices[0]), ["applied"]);
+}
+
+#[test]
+fn a_carrier_delivers_no_background_upload_that_its_author_has_completed() {
+    let (mut site, _primary, devices) = Site::start(SITE_DEVICE_COUNT);
+    let mut phones = enrol_team(&mut site, ["author", "carrier"].map(String::from));
+    let photo = take_copied_photo(&mut site, &mut phones);
+    phones[1].node.kill();
+    phones[0].start_at_site(&mut site);
+    wait_until_settled(&phones[0]);
+    phones[0].node.kill();
+
+    phones[1].start_at_site(&mut site);
+
+    wait_until_settled(&phones[1]);
+    assert_eq!(devices[0].read_attachment(PHOTO_PATH), Some(photo));
+    assert_eq!(read_attachment_outcomes(&devices[0]), ["applied"]);
 }
 
 #[test]

@@ -1,6 +1,8 @@
 //! Background uploads (rule A4). Each chunk waits outside the outbox until the server has placed it, so that no other
 //! write waits for it.
 
+mod copies;
+
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
@@ -12,8 +14,9 @@ use pallas_wire::simulation::{Mutation, RareState};
 use pallas_wire::write::{Change, MAX_SMALL_ATTACHMENT_BYTES};
 use serde::{Deserialize, Serialize};
 
+use self::copies::{CopyRecord, Inquiry};
 use super::Client;
-use crate::attachments::create_part_changes;
+use crate::attachments::{UploadCopy, create_part_changes};
 use crate::cache::LOWEST_VERSION;
 use crate::idempotency::RequestDigests;
 use crate::outbox::{ChunkSummary, Outbox, delete_chunk, list_chunk_ids, load_chunk};
@@ -40,6 +43,7 @@ struct Row {
     /// The version of the attachment that the app had read.
     read_version: WritePosition,
     time_ms: i64,
+    copies: CopyRecord,
 }
 
 impl Row {
@@ -57,11 +61,31 @@ struct BackgroundUpload {
     next_offset: usize,
     /// The offsets of the chunks that were missing or damaged when the store was loaded.
     lost_offsets: Vec<usize>,
+    copy: UploadCopy,
+    inquiry: Inquiry,
 }
 
 impl BackgroundUpload {
+    fn new(index: u64, row: Row) -> Self {
+        let attachment = row.create_attachment();
+        let copy = UploadCopy::new(index, &attachment);
+        Self { row, attachment, next_offset: 0, lost_offsets: Vec::new(), copy, inquiry: Inquiry::Due }
+    }
+
     fn iter_offsets(&self) -> impl Iterator<Item = usize> + use<> {
         (self.next_offset..self.attachment.size).step_by(ATTACHMENT_CHUNK_BYTES)
+    }
+
+    /// Returns the changes that add `chunk` and bring the upload, or its copy, to `state`.
+    fn create_changes(&self, state: &UploadState, chunk: Bytes) -> Vec<Change> {
+        let mut changes = create_part_changes(state, chunk);
+        if let Some(descriptor) = changes.last_mut().filter(|_| state.final_write.is_some()) {
+            descriptor.read_version = Some(self.row.read_version);
+            // The descriptor stays last, so that the receipt has its position.
+            let deletion = Change::new(self.attachment.key.create_placeholder_key(), Operation::Delete, "");
+            changes.insert(changes.len() - 1, deletion);
+        }
+        changes
     }
 
     /// Returns the first write of the descriptor after the placeholder, which is at `index`.
@@ -104,8 +128,7 @@ impl BackgroundUploads {
                 storage.delete(Table::Content, &row_key)?;
                 continue;
             };
-            let attachment = row.create_attachment();
-            let mut upload = BackgroundUpload { row, attachment, next_offset: 0, lost_offsets: Vec::new() };
+            let mut upload = BackgroundUpload::new(index, row);
             // A chunk that has a write is in the outbox, or was deleted with that write.
             let is_waiting = |&offset: &usize| {
                 let id = upload.attachment.create_chunk_key(offset).id;
@@ -151,14 +174,23 @@ impl BackgroundUploads {
 
     /// Iterates over the uploads that no later one of the same name suspends. They resume if that is cancelled.
     fn iter_active(&self, outbox: &Outbox) -> impl Iterator<Item = (u64, &BackgroundUpload)> {
-        self.uploads.iter().map(|(&index, upload)| (index, upload)).filter(|&(index, upload)| {
+        self.uploads.iter().map(|(&index, upload)| (index, upload)).filter(|&(index, _)| self.is_active(index, outbox))
+    }
+
+    pub fn is_active(&self, index: u64, outbox: &Outbox) -> bool {
+        self.uploads.get(&index).is_some_and(|upload| {
             upload.find_replacing_write(index, outbox).is_none()
                 && self.uploads.range(index + 1..).all(|(_, later)| later.attachment.key != upload.attachment.key)
         })
     }
 
+    /// Iterates over the active uploads, up to the first that a carrier may have delivered.
+    fn iter_sendable(&self, outbox: &Outbox) -> impl Iterator<Item = (u64, &BackgroundUpload)> {
+        self.iter_active(outbox).take_while(|(_, upload)| !upload.may_be_delivered())
+    }
+
     fn find_next_index(&self, outbox: &Outbox) -> Option<u64> {
-        self.iter_active(outbox).next().map(|(index, _)| index)
+        self.iter_sendable(outbox).next().map(|(index, _)| index)
     }
 
     pub fn find_active_upload(&self, outbox: &Outbox, key: &AttachmentKey) -> Option<&Attachment> {
@@ -168,7 +200,7 @@ impl BackgroundUploads {
 
     /// Iterates over the content that has no write yet, in the order in which it gets one.
     pub fn iter_contents(&self, outbox: &Outbox) -> impl Iterator<Item = ChunkSummary> {
-        self.iter_active(outbox)
+        self.iter_sendable(outbox)
             .flat_map(|(_, upload)| upload.iter_offsets().filter_map(|offset| upload.find_content(offset)))
     }
 
@@ -199,7 +231,8 @@ impl Client {
         let Attachment { key, content_type, size, upload_id } = attachment.clone();
         let read_version = read_version.unwrap_or(LOWEST_VERSION);
         let placeholder = self.get_next_write_id();
-        let row = Row { key, content_type, size, upload_id, placeholder, context, read_version, time_ms };
+        let copies = CopyRecord::default();
+        let row = Row { key, content_type, size, upload_id, placeholder, context, read_version, time_ms, copies };
         let index = self.outbox.indexes().end;
         store_row(storage, Table::Content, &create_row_key(index), &row).map_err(ClientError::from_refused_row)?;
         let empty = UploadState { attachment: Attachment { size: 0, ..attachment.clone() }, final_write: None };
@@ -207,10 +240,7 @@ impl Client {
         changes.push(attachment.create_change(attachment.key.create_placeholder_key()));
         let result = self.submit_changes(storage, changes, time_ms, digests);
         match result {
-            Ok(_) => {
-                let upload = BackgroundUpload { row, attachment, next_offset: 0, lost_offsets: Vec::new() };
-                self.background.uploads.insert(index, upload);
-            }
+            Ok(_) => _ = self.background.uploads.insert(index, BackgroundUpload::new(index, row)),
             Err(_) => storage.delete(Table::Content, &create_row_key(index))?,
         }
         result
@@ -263,6 +293,7 @@ impl Client {
     /// Appends the writes of the chunks that are placed. The last write of an upload is its completion.
     pub(super) fn advance_background_uploads(&mut self, storage: &mut dyn Storage) -> Result<(), StorageError> {
         self.retry_upload_ends(storage)?;
+        self.advance_upload_inquiry(storage)?;
         while let Some(session) = self.session.as_ref().filter(|session| session.is_serving())
             && let Some(index) = self.background.find_next_index(&self.outbox)
             && let Entry::Occupied(mut entry) = self.background.uploads.entry(index)
@@ -284,13 +315,7 @@ impl Client {
             let size = upload.attachment.size.min(offset + ATTACHMENT_CHUNK_BYTES);
             let final_write = (size == upload.attachment.size).then(|| self.outbox.create_write(0, Vec::new()).id);
             let state = UploadState { attachment: Attachment { size, ..upload.attachment.clone() }, final_write };
-            let mut changes = create_part_changes(&state, chunk);
-            if let Some(descriptor) = changes.last_mut().filter(|_| final_write.is_some()) {
-                descriptor.read_version = Some(upload.row.read_version);
-                // The descriptor stays last, so that the receipt has its position.
-                let deletion = Change::new(upload.attachment.key.create_placeholder_key(), Operation::Delete, "");
-                changes.insert(changes.len() - 1, deletion);
-            }
+            let changes = upload.create_changes(&state, chunk);
             let context = match Mutation::CompletionKnowsLaterErasure.is_enabled() {
                 true => self.outbox.create_context(),
                 false => upload.row.context.clone(),
