@@ -36,6 +36,19 @@ The second run also sent its requests unordered. A stripe still has 96 fragments
 up to 36 stable devices keeps its placement, which already gives each of them several fragments. The pause after a round grows with its holders, so a site
 without common holders gets slow misses instead of a collapsed link.
 
+## Long responses need turns
+
+The first camp under this policy was ready after 202 s, and under `records` after 137. Among hidden stations, a response of 10 kB waited for a slot for each
+packet. After 1 s the server asked 21 further holders, and after 4 s it pulled the whole stripe: 450 MB in all. The clean cell had never shown that.
+
+| `on-demand.toml --scale 0.1`, s until serving and ready | Clean | Two hidden groups |
+|---|--:|--:|
+| Responses as small messages, and fixed timeouts | 6.9, 10.4 | 35.3, 44.5 |
+| **Responses from 3 kB in turns, and timeouts that follow the response time** | 6.9, 10.3; 6.6, 9.8 | 20.7, 37.7; 13.7, 19.7 |
+
+Each figure is one run on an idle machine. The two changes were not measured apart. A smaller window alone was rejected by count: the slots carry under
+100 kB/s, so the 7 MB of the camp's tail would take as long as pulling all records.
+
 ## At 20 GB
 
 One run of `scenarios/on-demand.toml` on an idle machine, before the rounds of the tail were batched. The reference under `full` stored 338 MB, and was ready after 71 s.

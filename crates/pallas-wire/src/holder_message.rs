@@ -28,8 +28,9 @@ pub enum HolderRequest {
     /// Reads every fragment of the stripes of `groups` from the store again (rule S11). It replaces an unfinished request.
     /// From release 0.5.
     ComputeDigests { request_id: u64, groups: Vec<StripePrefixes> },
-    /// Reads the same rows of each fragment of some stripes (rule S12). From release 0.5.
-    ReadRows { request_id: u64, ranges: Vec<RowRange> },
+    /// Reads the same rows of each fragment of some stripes (rule S12). With `is_granted`, the response has a turn.
+    /// From release 0.5.
+    ReadRows { request_id: u64, ranges: Vec<RowRange>, is_granted: bool },
 }
 
 /// The most ranges that a [`HolderRequest::ReadRows`] gets an answer for.
@@ -132,6 +133,7 @@ pub enum HolderResponse {
     Rows {
         request_id: u64,
         extracts: Vec<Vec<(u8, Bytes)>>,
+        is_granted: bool,
     },
 }
 
@@ -153,9 +155,9 @@ impl HolderResponse {
     pub fn priority(&self) -> Priority {
         match self {
             Self::Capacity { .. } | Self::Stored { .. } | Self::Deleted { .. } => Priority::Write,
-            Self::Digests { .. } | Self::Rows { .. } => Priority::Write,
+            Self::Digests { .. } | Self::Rows { is_granted: false, .. } => Priority::Write,
             Self::Data { .. } => Priority::Cancellable,
-            Self::Padding(_) => Priority::Granted,
+            Self::Padding(_) | Self::Rows { is_granted: true, .. } => Priority::Granted,
             Self::Inventory { .. } => Priority::Bulk,
         }
     }
@@ -177,11 +179,16 @@ mod tests {
 
     #[test]
     fn a_request_for_rows_and_its_response_keep_their_encoding() {
-        let request = HolderRequest::ReadRows { request_id: 9, ranges: vec![RowRange::new(Hash([7; 32]), 8, 3..5)] };
-        let response = HolderResponse::Rows { request_id: 9, extracts: vec![vec![(4, Bytes::from("rows"))]] };
+        let request = HolderRequest::ReadRows {
+            request_id: 9,
+            ranges: vec![RowRange::new(Hash([7; 32]), 8, 3..5)],
+            is_granted: true,
+        };
+        let response =
+            HolderResponse::Rows { request_id: 9, extracts: vec![vec![(4, Bytes::from("rows"))]], is_granted: true };
         assert_eq!(
             hex::encode(postcard::to_stdvec(&(request, response)).unwrap()),
-            "0809010707070707080302070901010404726f7773"
+            "080901070707070708030201070901010404726f777301"
         );
     }
 }

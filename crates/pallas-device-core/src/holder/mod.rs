@@ -47,8 +47,8 @@ pub fn handle_request(storage: &mut dyn Storage, request: HolderRequest) -> Resu
         HolderRequest::Read { request_id, id, offset, length } => {
             HolderResponse::Data { request_id, data: read_range(storage, id, offset as usize, length as usize)? }
         }
-        HolderRequest::ReadRows { request_id, ranges } => {
-            HolderResponse::Rows { request_id, extracts: rows::read_rows(storage, &ranges)? }
+        HolderRequest::ReadRows { request_id, ranges, is_granted } => {
+            HolderResponse::Rows { request_id, extracts: rows::read_rows(storage, &ranges)?, is_granted }
         }
         HolderRequest::Delete { floor, ids } => {
             for id in ids {

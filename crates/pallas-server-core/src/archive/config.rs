@@ -26,6 +26,8 @@ pub struct ArchiveConfig {
     pub defers_attachments: bool,
     /// Under the policy `on-demand`, a spare copies every block first unless that takes at least this much longer.
     pub min_on_demand_saving: Duration,
+    /// Sections of this total size are sent in a turn. Among hidden stations, each packet would otherwise wait for a slot.
+    pub min_section_turn_bytes: u64,
     /// The limit on the long-term share of the link's time that full merges take.
     pub full_merge_airtime_share: f64,
 
@@ -81,6 +83,7 @@ impl Default for ArchiveConfig {
             merge_policy: MergePolicy::default(),
             defers_attachments: false,
             min_on_demand_saving: Duration::from_secs(5),
+            min_section_turn_bytes: 3 << 10,
             full_merge_airtime_share: 0.008,
 
             drain_period: MINUTE / 2,

@@ -367,7 +367,7 @@ impl Archive {
         response: HolderResponse,
     ) {
         let holder = presence.get_holder_id(member);
-        if let HolderResponse::Rows { request_id, extracts } = response {
+        if let HolderResponse::Rows { request_id, extracts, .. } = response {
             let context = &mut Context { config: &self.config, now, presence, link, state: &mut self.state };
             self.range_fetcher.on_rows(context, holder, request_id, extracts);
             return self.on_timer(now, presence, link);
@@ -679,7 +679,11 @@ impl Archive {
         apply(context, &mut self.phase);
         if let Some(manifest) = self.phase.get_manifest() {
             for hash in self.range_fetcher.run_due_work(context, manifest, matches!(self.phase, Phase::Serving(_))) {
-                self.phase.pull_needed_stripe(context, hash);
+                // The stripe may have arrived since the request for its section, and would then count as damaged.
+                if !matches!(&self.phase, Phase::Serving(maintenance) if maintenance.stripe_states.create_local_filter()(hash))
+                {
+                    self.phase.pull_needed_stripe(context, hash);
+                }
             }
         }
         context.run_fetcher();

@@ -44,7 +44,9 @@ impl From<&ServerMessage> for ExchangeRole {
         let ServerMessage::Fenced { body, .. } = message else { return Self::default() };
         match body {
             ServerBody::Acceptor(AcceptorRequest::Append { .. }) => Self { is_unordered: true, ..Self::REQUEST },
-            ServerBody::Holder(HolderRequest::ReadRows { .. }) => Self { is_unordered: true, ..Self::REQUEST },
+            ServerBody::Holder(HolderRequest::ReadRows { is_granted: false, .. }) => {
+                Self { is_unordered: true, ..Self::REQUEST }
+            }
             ServerBody::Holder(HolderRequest::Read { length, .. }) => {
                 Self { is_duplicated: u64::from(*length) > LONG_SAMPLE_BYTES, ..Self::default() }
             }
@@ -73,7 +75,9 @@ impl From<&DeviceMessage> for ExchangeRole {
                 | ClientRequest::FrameReceived(_),
             ) => Self::for_reply(1),
             DeviceBody::Acceptor(AcceptorResponse::Appended { .. })
-            | DeviceBody::Holder(HolderResponse::Rows { .. }) => Self { is_unordered: true, ..Self::for_reply(1) },
+            | DeviceBody::Holder(HolderResponse::Rows { is_granted: false, .. }) => {
+                Self { is_unordered: true, ..Self::for_reply(1) }
+            }
             _ => Self::default(),
         }
     }

@@ -1,5 +1,5 @@
-//! Fetches the sections that reads and writes lack (rule S12). They are too small for turns, so they travel in *rounds*:
-//! one request to each of a few holders, which lists all ranges. See journal/on-demand-restore.md.
+//! Fetches the sections that reads and writes lack (rule S12). They travel in *rounds*: one request to each of a few
+//! holders, which lists all ranges. Only a long response needs a turn. See journal/on-demand-restore.md.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -18,7 +18,7 @@ use crate::archive::context::Context;
 use crate::archive::effect::{CodedRange, JobId, StripeRange, Urgency, Work, WorkError, WorkOutput, Workspace};
 use crate::archive::manifest::Manifest;
 use crate::archive::verification::can_verify;
-use crate::link::Class;
+use crate::link::{Class, Flow, Transfer, TurnId};
 
 /// A serving server waits this long after a round for each holder that it has asked, so that the channel accesses of the
 /// rounds take about a tenth of the link.
@@ -29,16 +29,19 @@ const RESTORE_PAUSE_PER_HOLDER: Duration = Duration::from_millis(2);
 const MAX_ROUND_BYTES: u32 = 96 << 10;
 /// Backlogs get no further round while this many ranges are on their way.
 const MAX_OPEN_RANGES: usize = 3 * MAX_ROW_RANGES;
-/// After this time other holders are asked too, and after the second the whole stripe is pulled.
-const RESPONSE_DELAY: Duration = Duration::from_secs(1);
-const RANGE_TIMEOUT: Duration = Duration::from_secs(4);
+/// Other holders are asked too after this multiple of the usual response time, within these bounds.
+const RESPONSE_DELAY_MULTIPLE: u32 = 3;
+const MIN_RESPONSE_DELAY: Duration = Duration::from_secs(1);
+const MAX_RESPONSE_DELAY: Duration = Duration::from_secs(4);
+/// The whole stripe is pulled after this many attempts. On a congested link, that pull would delay the other ranges.
+const MAX_ATTEMPT_COUNT: u32 = 4;
 
 struct OpenRange {
     stripe: Arc<Stripe>,
     /// By fragment index.
     extracts: BTreeMap<u8, Bytes>,
     asked_holders: Vec<HolderId>,
-    opened_at: Instant,
+    attempt_count: u32,
     /// When the holders that have not answered count as late.
     retry_at: Instant,
 }
@@ -47,6 +50,7 @@ struct RowRequest {
     holder: HolderId,
     ranges: Vec<StripeRange>,
     sent_at: Instant,
+    turn: Option<TurnId>,
 }
 
 #[derive(Default)]
@@ -58,6 +62,10 @@ pub(in crate::archive) struct RangeFetcher {
     /// The ranges that the driver is storing.
     submitted: BTreeMap<JobId, BTreeSet<StripeRange>>,
     requests: BTreeMap<u64, RowRequest>,
+    /// The requests of the last round that wait for their turns.
+    unsent_requests: BTreeMap<HolderId, Vec<StripeRange>>,
+    /// A moving average.
+    response_time: Duration,
     next_round_at: Instant,
     /// The stripes of the ranges that have been given up.
     failed_stripes: BTreeSet<Hash>,
@@ -79,7 +87,9 @@ impl RangeFetcher {
     pub fn on_offline(&mut self, now: Instant, holder: HolderId) {
         for (_, request) in self.requests.extract_if(.., |_, request| request.holder == holder) {
             for range in request.ranges {
-                self.open.entry(range).and_modify(|open| open.retry_at = open.retry_at.min(now + RESPONSE_DELAY / 4));
+                self.open
+                    .entry(range)
+                    .and_modify(|open| open.retry_at = open.retry_at.min(now + MIN_RESPONSE_DELAY / 4));
             }
         }
     }
@@ -93,6 +103,10 @@ impl RangeFetcher {
         extracts: Vec<Vec<(u8, Bytes)>>,
     ) {
         let answered = self.requests.extract_if(request_id..=request_id, |_, request| request.holder == holder).next();
+        if let Some((_, request)) = &answered {
+            self.response_time = (self.response_time * 7 + (context.now - request.sent_at)) / 8;
+            request.turn.into_iter().for_each(|turn| context.link.scheduler.finish_turn(context.now, turn));
+        }
         let mut complete = Vec::new();
         for (range, extracts) in answered.into_iter().flat_map(|(_, request)| request.ranges).zip(extracts) {
             let Some(open) = self.open.get_mut(&range) else { continue };
@@ -132,13 +146,29 @@ impl RangeFetcher {
 
     /// Starts the round that is due. Returns the stripes that have to be pulled whole instead.
     pub fn run_due_work(&mut self, context: &mut Context, manifest: &Manifest, is_serving: bool) -> BTreeSet<Hash> {
-        while self.has_due_ranges(context) && context.is_due(self.next_round_at) {
-            let holder_count = self.start_round(context, manifest);
+        self.cancel_overdue_turns(context);
+        self.send_requests(context);
+        while self.unsent_requests.is_empty() && self.has_due_ranges(context) && context.is_due(self.next_round_at) {
+            self.plan_round(context, manifest);
             let pause_per_holder = if is_serving { PAUSE_PER_HOLDER } else { RESTORE_PAUSE_PER_HOLDER };
-            self.next_round_at = context.now + pause_per_holder * holder_count as u32;
+            self.next_round_at = context.now + pause_per_holder * self.unsent_requests.len() as u32;
+            self.send_requests(context);
         }
         self.failed_stripes.iter().for_each(|_| RareState::SectionGivenUp.record());
         std::mem::take(&mut self.failed_stripes)
+    }
+
+    fn cancel_overdue_turns(&mut self, context: &mut Context) {
+        for request in self.requests.values_mut() {
+            if let Some(turn) = request.turn.take_if(|turn| context.is_due(context.link.scheduler.get_deadline(*turn)))
+            {
+                context.link.scheduler.cancel_turn(context.now, turn);
+            }
+        }
+    }
+
+    fn get_response_delay(&self) -> Duration {
+        (self.response_time * RESPONSE_DELAY_MULTIPLE).clamp(MIN_RESPONSE_DELAY, MAX_RESPONSE_DELAY)
     }
 
     fn has_due_ranges(&self, context: &mut Context) -> bool {
@@ -159,9 +189,9 @@ impl RangeFetcher {
             match self.queued.remove(&range).and(manifest.get_stripe(range.hash)).cloned() {
                 Some(_) if range.length > MAX_ROUND_BYTES => _ = self.failed_stripes.insert(range.hash),
                 Some(stripe) => {
-                    let (extracts, asked_holders) = Default::default();
+                    let (extracts, asked_holders, attempt_count) = Default::default();
                     self.open
-                        .insert(range, OpenRange { stripe, extracts, asked_holders, opened_at: now, retry_at: now });
+                        .insert(range, OpenRange { stripe, extracts, asked_holders, attempt_count, retry_at: now });
                     return Some(range);
                 }
                 None => {}
@@ -169,10 +199,9 @@ impl RangeFetcher {
         }
     }
 
-    /// Returns the number of holders that it has asked.
-    fn start_round(&mut self, context: &mut Context, manifest: &Manifest) -> usize {
-        let now = context.now;
-        let late_requests = self.requests.values().filter(|request| request.sent_at + RESPONSE_DELAY <= now);
+    fn plan_round(&mut self, context: &mut Context, manifest: &Manifest) {
+        let (now, response_delay) = (context.now, self.get_response_delay());
+        let late_requests = self.requests.values().filter(|request| request.sent_at + response_delay <= now);
         let late_holders = BTreeSet::from_iter(late_requests.map(|request| request.holder));
         let mut retried =
             Vec::from_iter(self.open.iter().filter(|(_, open)| open.retry_at <= now).map(|(&range, _)| range));
@@ -192,7 +221,7 @@ impl RangeFetcher {
             };
             holders.iter().for_each(|&holder| round.entry(holder).or_default().push(range));
             open.asked_holders.extend(holders);
-            open.retry_at = now + RESPONSE_DELAY;
+            (open.attempt_count, open.retry_at) = (open.attempt_count + 1, now + response_delay);
             byte_count += range.length;
             if byte_count >= MAX_ROUND_BYTES {
                 break;
@@ -201,22 +230,52 @@ impl RangeFetcher {
         let holder_count = round.len();
         let (queued_count, open_count) = (self.queued.len(), self.open.len());
         tracing::debug!(holder_count, byte_count, queued_count, open_count, "requesting a round of sections");
-        round.into_iter().for_each(|(holder, ranges)| self.send_request(context, holder, ranges));
-        holder_count
+        self.unsent_requests = round;
     }
 
-    fn send_request(&mut self, context: &mut Context, holder: HolderId, ranges: Vec<StripeRange>) {
+    fn send_requests(&mut self, context: &mut Context) {
+        for (holder, mut ranges) in std::mem::take(&mut self.unsent_requests) {
+            ranges.retain(|range| self.open.contains_key(range));
+            if !ranges.is_empty()
+                && context.presence.is_online(holder)
+                && !self.try_send_request(context, holder, &ranges)
+            {
+                self.unsent_requests.insert(holder, ranges);
+            }
+        }
+    }
+
+    /// Returns false if the response needs a turn, and the link grants none yet.
+    fn try_send_request(&mut self, context: &mut Context, holder: HolderId, ranges: &[StripeRange]) -> bool {
         let (mut row_ranges, mut byte_count) = (Vec::new(), 0);
-        for range in &ranges {
+        for range in ranges {
             let stripe = &self.open[range].stripe;
             let rows = get_rows(range.get_bytes(), stripe.data_count);
-            byte_count += 2 * rows.len() * stripe.locations.iter().filter(|location| location.holder == holder).count();
+            let fragment_count = stripe.locations.iter().filter(|location| location.holder == holder).count();
+            byte_count += (2 * rows.len() * fragment_count) as u64;
             row_ranges.push(RowRange::new(range.hash, stripe.data_count, rows));
         }
-        let request_id = context.allocate_request_id();
-        context.link.charge_message(context.now, Class::Interactive, holder, byte_count as u64);
-        context.send_request(holder, HolderRequest::ReadRows { request_id, ranges: row_ranges });
-        self.requests.insert(request_id, RowRequest { holder, ranges, sent_at: context.now });
+        let turn = if byte_count < context.config.min_section_turn_bytes {
+            context.link.charge_message(context.now, Class::Interactive, holder, byte_count);
+            None
+        } else {
+            let Some(grant) = context.poll_grant(Transfer::new(Flow::Pull, Class::Interactive, holder)) else {
+                return false;
+            };
+            let turn = context.link.start_turn(context.now, grant, byte_count);
+            context.schedule_timer(context.link.scheduler.get_deadline(turn));
+            Some(turn)
+        };
+        let (request_id, retry_at) = (context.allocate_request_id(), context.now + self.get_response_delay());
+        context.send_request(
+            holder,
+            HolderRequest::ReadRows { request_id, ranges: row_ranges, is_granted: turn.is_some() },
+        );
+        self.requests.insert(request_id, RowRequest { holder, ranges: ranges.to_vec(), sent_at: context.now, turn });
+        for &range in ranges {
+            self.open.entry(range).and_modify(|open| open.retry_at = retry_at);
+        }
+        true
     }
 }
 
@@ -233,7 +292,7 @@ impl OpenRange {
         let mut holders = self.stripe.count_fragments_by_holder(is_usable);
         let data_count = usize::from(self.stripe.data_count);
         let usable_count: usize = holders.iter().map(|&(_, count)| count).sum();
-        if usable_count + self.extracts.len() < data_count || context.now >= self.opened_at + RANGE_TIMEOUT {
+        if usable_count + self.extracts.len() < data_count || self.attempt_count == MAX_ATTEMPT_COUNT {
             return None;
         }
         holders.retain(|(holder, _)| !self.asked_holders.contains(holder));

@@ -14,7 +14,8 @@ const DEVICE_COUNT: usize = 30;
 
 /// Returns a site that has rewritten two blocks for the policy, and has sealed three more under it.
 fn start_site(min_on_demand_saving: Duration) -> Site {
-    let config = ArchiveConfig { max_page_stripes: 2, min_on_demand_saving, ..create_config() };
+    let config =
+        ArchiveConfig { max_page_stripes: 2, min_on_demand_saving, min_section_turn_bytes: 100, ..create_config() };
     let mut site = Site::start_with(config, DEVICE_COUNT, 100_000_000);
     site.seal_stripes(2);
     set_policy(&mut site, RestorePolicy::OnDemand);
@@ -99,6 +100,19 @@ fn other_holders_are_asked_when_several_are_silent() {
 
     assert!(fetch_sections(&mut site, 20) > SECOND);
     assert!(fetch_sections(&mut site, 40) < SECOND);
+    assert_eq!(count_local_blocks(&site), 0);
+}
+
+#[test]
+fn only_long_responses_take_turns() {
+    let mut site = start_partial_copy();
+    let count_turns = |site: &Site| site.devices.iter().map(|device| device.section_turn_count).sum::<usize>();
+    fetch_sections(&mut site, 5);
+    assert_eq!(count_turns(&site), 0);
+
+    fetch_sections(&mut site, u8::MAX);
+
+    assert!(count_turns(&site) > 0);
     assert_eq!(count_local_blocks(&site), 0);
 }
 

@@ -54,6 +54,7 @@ pub struct Device {
     /// How many times longer its messages occupy the link.
     pub airtime_factor: f64,
     pub uploaded_bytes: u64,
+    pub section_turn_count: usize,
     pub is_online: bool,
 }
 
@@ -168,6 +169,7 @@ impl Site {
                 release: Release::CURRENT,
                 airtime_factor: 1.0,
                 uploaded_bytes: 0,
+                section_turn_count: 0,
                 is_online: false,
             });
         }
@@ -481,6 +483,8 @@ impl Site {
                     *data = data.iter().map(|byte| byte ^ 1).collect();
                 }
             }
+            self.devices[index].section_turn_count +=
+                usize::from(matches!(response, HolderResponse::Rows { is_granted: true, .. }));
             if let HolderResponse::Rows { extracts, .. } = &mut response
                 && behavior == Behavior::Corrupting
             {
