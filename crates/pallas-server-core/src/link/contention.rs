@@ -15,6 +15,10 @@ const DETECTION_LOSS_COUNT: f64 = 50.0;
 const LOSS_TOLERANCE: f64 = 0.06;
 /// Bursts may be too rare to show the usual loss of Wi-Fi.
 const MIN_USUAL_LOSS: f64 = 0.02;
+/// Short packets show it too, up to the first value. It is averaged over this many, while at most the share is late.
+const MAX_USUAL_LOSS: f64 = 0.12;
+const NOISE_AVERAGING_COUNT: f64 = 2_000.0;
+const MAX_CALM_LATE_SHARE: f64 = 0.03;
 /// A paced cell yields little further evidence, and an overload can look like hidden stations. So a verdict ends by
 /// trial, and lasts this many times longer whenever a trial fails.
 const MIN_VERDICT_LIFETIME: Duration = Duration::from_secs(15);
@@ -29,11 +33,11 @@ const MAX_QUIET_PACKETS_PER_SECOND: f64 = 200.0;
 const TRIAL_DURATION: Duration = Duration::from_secs(30);
 /// Stations that hear each other lose packets only after long waits, and noise delays none. So the evidence is
 /// conclusive once this many packets are lost beside late ones, beyond the queued ones and this further share.
-const CONCLUSIVE_LOSS_COUNT: f64 = 25.0;
+const CONCLUSIVE_LOSS_COUNT: f64 = 50.0;
 const CONCLUSIVE_LOSS_TOLERANCE: f64 = 0.1;
 const LOSSES_PER_LATE_PACKET: u64 = 2;
 /// The onset of an overload can yield some such evidence, so only this many times as much gives a long lifetime.
-const LASTING_EVIDENCE_COUNT: u32 = 5;
+const LASTING_EVIDENCE_COUNT: u32 = 3;
 /// The least lifetime of such a verdict, and of one that the last server has made.
 const CONCLUSIVE_VERDICT_LIFETIME: Duration = Duration::from_mins(10);
 const HINTED_VERDICT_LIFETIME: Duration = Duration::from_mins(2);
@@ -52,6 +56,9 @@ const MIN_ADAPTATION_PACKET_COUNT: u64 = 10;
 /// With a higher share, the repetitions of a window often extend into the slots.
 const TARGET_LATE_SHARE: f64 = 0.12;
 const GAIN: f64 = 0.3;
+/// The gain while the mean over this many adaptations is calm.
+const CALM_GAIN: f64 = 1.5;
+const LATE_AVERAGING_COUNT: f64 = 4.0;
 /// A pace below the usual time between two requests has little effect, so its sum with this time is what is scaled.
 const PACE_OFFSET: Duration = Duration::from_millis(500);
 /// Devices learn the pace from replies, so the delay of the loop grows with it, and the gain falls from this pace on.
@@ -79,31 +86,54 @@ struct CellContention {
     adaptation: (Instant, PacketCounts),
     /// The same for conclusive evidence.
     conclusive_loss_count: f64,
+    /// The loss while hardly any packet is late.
+    calm_loss: f64,
+    mean_late_share: f64,
     /// During the last adaptation.
     packets_per_second: f64,
 }
 
 impl CellContention {
-    /// The first requests after a restore all come at once, so the pace does not fall while the server restores.
-    fn adapt_pace(&mut self, now: Instant, counts: PacketCounts, site: SiteShape) {
+    /// Returns the packets of the current adaptation once it is complete, and starts the next.
+    fn take_counts(&mut self, now: Instant, counts: PacketCounts) -> Option<PacketCounts> {
         self.adaptation.1 += counts;
         let (start_time, counts) = self.adaptation;
-        if now - start_time >= ADAPTATION_INTERVAL && counts.total >= MIN_ADAPTATION_PACKET_COUNT {
+        (now - start_time >= ADAPTATION_INTERVAL && counts.total >= MIN_ADAPTATION_PACKET_COUNT).then(|| {
             self.adaptation = (now, PacketCounts::default());
             self.packets_per_second = counts.total as f64 / (now - start_time).as_secs_f64();
-            let explained_count = counts.queued as f64 + counts.total as f64 * CONCLUSIVE_LOSS_TOLERANCE;
-            let lost_count = counts.lost.min(LOSSES_PER_LATE_PACKET * counts.late) as f64;
-            self.conclusive_loss_count = (self.conclusive_loss_count + lost_count - explained_count).max(0.0);
-            // A loss shows only with the next packet of its device, and noise causes no lateness.
-            let late_share = (counts.late as f64 + lost_count) / counts.total as f64;
-            let gain = GAIN / self.pace.div_duration_f64(FULL_GAIN_PACE).max(1.0).sqrt();
-            let pace = (self.pace + PACE_OFFSET).mul_f64((gain * (late_share - TARGET_LATE_SHARE)).exp());
-            let pace = pace.saturating_sub(PACE_OFFSET);
-            let max_pace = FULL_GAIN_PACE.max(MAX_PACE_PER_DEVICE * site.cell_device_count as u32);
-            self.pace = if site.is_restoring { RESTORING_PACE } else { pace }.clamp(MIN_PACE, max_pace);
-            tracing::trace!(?now, ?counts, pace = ?self.pace, "adapted the pace of requests");
-        }
+            counts
+        })
     }
+
+    /// Returns the share of `counts` that is lost beyond the noise. It is at most a multiple of the late ones.
+    fn record_losses(&mut self, counts: PacketCounts, burst_loss: f64) -> f64 {
+        let total = counts.total as f64;
+        if counts.late as f64 <= total * MAX_CALM_LATE_SHARE {
+            let weight = total / (total + NOISE_AVERAGING_COUNT);
+            self.calm_loss += weight * (counts.lost as f64 / total - self.calm_loss);
+        }
+        let noise = self.calm_loss.max(burst_loss).clamp(MIN_USUAL_LOSS, MAX_USUAL_LOSS);
+        let lost_count = count_collision_losses(counts) as f64;
+        self.excess_loss_count = (self.excess_loss_count + lost_count - total * (noise + LOSS_TOLERANCE)).max(0.0);
+        let explained_count = counts.queued as f64 + total * CONCLUSIVE_LOSS_TOLERANCE;
+        self.conclusive_loss_count = (self.conclusive_loss_count + lost_count - explained_count).max(0.0);
+        lost_count / total - noise
+    }
+
+    /// The first requests after a restore all come at once, so the pace does not fall while the server restores.
+    fn adapt_pace(&mut self, late_share: f64, site: SiteShape) {
+        self.mean_late_share += (late_share - self.mean_late_share) / LATE_AVERAGING_COUNT;
+        let gain = if self.mean_late_share.max(late_share) < MAX_CALM_LATE_SHARE { CALM_GAIN } else { GAIN };
+        let gain = gain / self.pace.div_duration_f64(FULL_GAIN_PACE).max(1.0).sqrt();
+        let pace = (self.pace + PACE_OFFSET).mul_f64((gain * (late_share - TARGET_LATE_SHARE)).exp());
+        let pace = if site.is_restoring { RESTORING_PACE } else { pace.saturating_sub(PACE_OFFSET) };
+        self.pace = pace.clamp(MIN_PACE, FULL_GAIN_PACE.max(MAX_PACE_PER_DEVICE * site.cell_device_count as u32));
+    }
+}
+
+/// Noise causes no lateness, and a loss shows only with the next packet of its device, when its cause may have ended.
+fn count_collision_losses(counts: PacketCounts) -> u64 {
+    counts.lost.min(LOSSES_PER_LATE_PACKET * counts.late)
 }
 
 /// All cells share one phase of the frames, so the verdict is that of the whole site.
@@ -146,9 +176,15 @@ impl Contention {
                 adaptation: (now, PacketCounts::default()),
                 ..CellContention::default()
             });
-            let tolerated_count = counts.total as f64 * (load.burst_loss.max(MIN_USUAL_LOSS) + LOSS_TOLERANCE);
-            cell.excess_loss_count = (cell.excess_loss_count + counts.lost as f64 - tolerated_count).max(0.0);
-            cell.adapt_pace(now, counts, site);
+            let Some(counts) = cell.take_counts(now, counts) else { continue };
+            let excess_loss = cell.record_losses(counts, load.burst_loss);
+            // Without frames, packets are also late behind the long ones of stations that they hear.
+            let late_share = match is_hidden {
+                true => (counts.late + count_collision_losses(counts)) as f64 / counts.total as f64,
+                false => TARGET_LATE_SHARE * excess_loss.max(0.0) / LOSS_TOLERANCE,
+            };
+            cell.adapt_pace(late_share.min(1.0), site);
+            tracing::trace!(?now, ?counts, pace = ?cell.pace, "adapted the pace of requests");
             if cell.excess_loss_count >= DETECTION_LOSS_COUNT || cell.conclusive_loss_count >= CONCLUSIVE_LOSS_COUNT {
                 if cell.conclusive_loss_count >= CONCLUSIVE_LOSS_COUNT {
                     (is_conclusive, cell.conclusive_loss_count) = (true, 0.0);
@@ -269,6 +305,14 @@ mod tests {
             contention.has_hidden_stations(Instant(CONCLUSIVE_VERDICT_LIFETIME))
         });
         assert_eq!(verdicts, [true, false, false]);
+    }
+
+    #[test]
+    fn noise_does_not_fail_a_trial() {
+        let mut contention = Contention::default();
+        record_seconds(&mut contention, 0..1, [COLLAPSING, CLEAN]);
+        let now = record_seconds(&mut contention, 1..30, [PacketCounts { lost: 15, ..CLEAN }, CLEAN]);
+        assert!(!contention.has_hidden_stations(now));
     }
 
     #[test]
