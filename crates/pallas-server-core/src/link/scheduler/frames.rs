@@ -23,6 +23,9 @@ const SLOW_SERVICE_FRAME: Frame = Frame {
 };
 /// The fast devices of a large site need most of the window.
 const CROWDED_SLOW_SERVICE_FRAME: Frame = Frame { slow_window: Duration::from_millis(25), ..SLOW_SERVICE_FRAME };
+/// Those of a small site need less, and the slots for the backlogs of slow devices get that time.
+const SMALL_SLOW_SERVICE_FRAME: Frame = Frame { window: Duration::from_millis(70), ..SLOW_SERVICE_FRAME };
+const MAX_SMALL_SITE_DEVICES: usize = 32;
 /// Radios repeat the last packets of a window for this long.
 const WINDOW_GUARD: Duration = Duration::from_millis(4);
 /// No turn starts if less time than this is left before a window.
@@ -45,6 +48,7 @@ impl AirtimeScheduler {
             (true, true) => SLOW_RESTORE_FRAME,
             (false, false) => SERVICE_FRAME,
             (false, true) if self.devices.len() >= MIN_CROWDED_DEVICES => CROWDED_SLOW_SERVICE_FRAME,
+            (false, true) if self.devices.len() <= MAX_SMALL_SITE_DEVICES => SMALL_SLOW_SERVICE_FRAME,
             (false, true) => SLOW_SERVICE_FRAME,
         };
         (is_gated && (self.is_restoring || self.has_hidden_stations)).then_some(frame)
