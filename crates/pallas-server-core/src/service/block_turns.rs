@@ -51,9 +51,9 @@ impl Service {
             }
         }
         let device_count = prepared_count + candidates.iter().filter(|(_, max_bytes)| max_bytes.is_some()).count();
-        self.uses_blocks = 2 * device_count * min_write_count >= 3 * bundle_write_count;
+        self.turns.is_long_drain = 2 * device_count * min_write_count >= 3 * bundle_write_count;
         for (connection, max_bytes) in candidates {
-            let state = match max_bytes.filter(|_| self.uses_blocks) {
+            let state = match max_bytes.filter(|_| self.turns.is_long_drain) {
                 Some(max_bytes) if prepared_count < PREPARED_BLOCK_COUNT => {
                     prepared_count += 1;
                     roster.send_reply(context, connection, ClientReply::PrepareBlock { max_bytes: max_bytes as u32 });

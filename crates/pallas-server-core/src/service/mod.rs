@@ -115,8 +115,6 @@ pub(crate) struct Service {
     turns: UploadTurns,
     content_turns: ContentTurns,
     custody: Custody,
-    /// Whether enough backlogs wait for their devices to encode blocks.
-    uses_blocks: bool,
     /// The connections whose block is being decoded, and whether it starts their outbox.
     decoding_blocks: BTreeMap<ConnectionId, bool>,
     startup_end: Instant,
@@ -179,7 +177,6 @@ impl Service {
             turns: UploadTurns::new(),
             content_turns: ContentTurns::default(),
             custody: Custody::default(),
-            uses_blocks: false,
             decoding_blocks: BTreeMap::new(),
             startup_end: context.now + startup_duration,
             is_draining: false,

@@ -29,6 +29,12 @@ const SLOTTED_TURN_BYTES: u64 = 16 << 10;
 /// Longer backlogs of fast devices get more turns, so that the busiest device does not finish last.
 const LONG_BACKLOG_WRITE_COUNT: f64 = 500.0;
 const MAX_WEIGHT: f64 = 40.0;
+/// In a long drain, a backlog of this many writes ends with one turn, which goes ahead of the longer ones.
+const MAX_SHORT_WRITE_COUNT: u32 = 1_000;
+/// This many are what a device without a backlog has written beyond its credit. They do not wait for bundles or seals.
+pub const MAX_RECENT_WRITE_COUNT: u32 = 128;
+/// A device encodes one block at a time, so it would finish last if it had more than this fraction of all writes.
+const CRITICAL_BACKLOG_DIVISOR: u64 = 12;
 /// One large write holds back the other uploads for at most this many turns.
 const MAX_LARGE_WRITE_TURNS: u64 = 4;
 /// The assumed compressed size of a write, until turns have arrived.
@@ -67,6 +73,15 @@ pub enum UploadKind {
 
 type UploadId = (ConnectionId, UploadKind);
 
+/// The order of the turns in a long drain. Each variant has the number of writes, if fewer go first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Precedence {
+    Recent,
+    Critical,
+    Short(u32),
+    Ordinary,
+}
+
 impl Upload {
     fn get_kind(&self) -> UploadKind {
         if matches!(self, Self::LargeWrite { .. }) { UploadKind::LargeWrite } else { UploadKind::Backlog }
@@ -91,6 +106,7 @@ struct RunningTurn {
     id: TurnId,
     airtime: Duration,
     known_write_count: u64,
+    is_recent: bool,
 }
 
 #[derive(Debug)]
@@ -107,6 +123,8 @@ pub struct UploadTurns {
     pub next_deadline: Option<Instant>,
     /// Set when a turn is due but no upload is ready, so that a shorter period would gain nothing.
     pub was_blocked: bool,
+    /// Whether enough backlogs wait for their devices to encode blocks.
+    pub is_long_drain: bool,
 }
 
 impl UploadTurns {
@@ -120,6 +138,7 @@ impl UploadTurns {
             next_turn_times: BTreeMap::new(),
             next_deadline: None,
             was_blocked: false,
+            is_long_drain: false,
         }
     }
 
@@ -150,13 +169,36 @@ impl UploadTurns {
         self.order.insert((self.waiting.entry(id).or_insert((finish_time, upload)).0, id));
     }
 
+    /// `total_count` is the number of writes of all uploads.
+    fn get_precedence(&self, upload: &Upload, total_count: u64) -> Precedence {
+        match *upload {
+            _ if !self.is_long_drain => Precedence::Ordinary,
+            Upload::Backlog { write_count: ..=MAX_RECENT_WRITE_COUNT, .. } => Precedence::Recent,
+            _ if upload.count_known_writes() * CRITICAL_BACKLOG_DIVISOR >= total_count => Precedence::Critical,
+            Upload::Backlog { write_count: count @ ..=MAX_SHORT_WRITE_COUNT, .. } => Precedence::Short(count),
+            Upload::Backlog { .. } | Upload::LargeWrite { .. } => Precedence::Ordinary,
+        }
+    }
+
+    pub fn is_recent(&self, upload: &Upload) -> bool {
+        self.get_precedence(upload, u64::MAX) == Precedence::Recent
+    }
+
+    /// Returns whether the running turn of `connection` has recent writes.
+    pub fn has_recent_turn(&self, connection: ConnectionId) -> bool {
+        self.running.get(&(connection, UploadKind::Backlog)).is_some_and(|turn| turn.is_recent)
+    }
+
     /// Returns each waiting backlog with its number of writes, in the order of their turns.
     pub fn list_backlogs(&self) -> Vec<(ConnectionId, u32, BlockState)> {
-        let find_backlog = |(_, id): &(Duration, UploadId)| match self.waiting[id].1 {
+        let (mut ids, total_count) =
+            (Vec::from_iter(self.order.iter().map(|(_, id)| id)), self.get_status().write_count);
+        ids.sort_by_cached_key(|id| self.get_precedence(&self.waiting[id].1, total_count));
+        let find_backlog = |id: &UploadId| match self.waiting[id].1 {
             Upload::Backlog { write_count, block } => Some((id.0, write_count, block)),
             Upload::LargeWrite { .. } => None,
         };
-        self.order.iter().filter_map(find_backlog).collect()
+        ids.into_iter().filter_map(find_backlog).collect()
     }
 
     pub fn set_block_state(&mut self, connection: ConnectionId, state: BlockState) {
@@ -171,12 +213,13 @@ impl UploadTurns {
     }
 
     /// Starts the turn of the first upload that `is_ready` accepts, if it is due. Returns it with its limit in bytes.
+    /// The last argument of `is_ready` is whether the upload has recent writes.
     pub fn start_due_turn(
         &mut self,
         context: &mut Context,
         queue_delay: Duration,
         turn_period: f64,
-        is_ready: impl Fn(ConnectionId, &Upload) -> bool,
+        is_ready: impl Fn(ConnectionId, &Upload, bool) -> bool,
     ) -> Option<(ConnectionId, Upload, u64)> {
         let now = context.now;
         self.next_deadline = None;
@@ -186,11 +229,16 @@ impl UploadTurns {
             let is_due = |connection| {
                 context.find_holder(connection).is_some_and(|holder| due_cells.contains(&context.link.get_cell(holder)))
             };
-            let ready = self.order.iter().filter(|(_, id)| is_ready(id.0, &self.waiting[id].1) && is_due(id.0));
-            let get_rank = |(_, id): &&(Duration, UploadId)| self.waiting[id].1.get_rank();
-            let next = ready.clone().find(|entry| get_rank(entry) == 0).or_else(|| ready.min_by_key(get_rank));
+            let total_count = self.get_status().write_count;
+            let ready = self
+                .waiting
+                .iter()
+                .filter(|(id, (_, upload))| is_ready(id.0, upload, self.is_recent(upload)) && is_due(id.0));
+            let keys = ready
+                .map(|(&id, (time, upload))| (upload.get_rank(), self.get_precedence(upload, total_count), *time, id));
+            let next = keys.min();
             self.was_blocked |= next.is_none();
-            let &(finish_time, id) = next?;
+            let (_, _, finish_time, id) = next?;
             let holder = context.find_holder(id.0)?;
             match context.link.poll_grant(now, Transfer::new(Flow::Upload, Class::Backlog, holder)) {
                 Ok(grant) => break (finish_time, id, holder, grant),
@@ -201,7 +249,10 @@ impl UploadTurns {
         let (_, upload) = self.waiting.remove(&id)?;
         self.order.remove(&(finish_time, id));
 
+        let is_recent = self.is_recent(&upload);
         let max_bytes = match upload {
+            Upload::Backlog { .. } if is_recent => (2 * u64::from(MAX_RECENT_WRITE_COUNT) * self.bytes_per_write)
+                .min(get_max_backlog_bytes(context, holder)),
             Upload::Backlog { block: BlockState::Prepared { byte_count }, .. } => byte_count.into(),
             // The turn of a slow device waits for several slots, so a short one would drain less than it writes.
             Upload::Backlog { .. }
@@ -215,8 +266,11 @@ impl UploadTurns {
         let byte_count = self.estimate_bytes(&upload).min(max_bytes);
         let airtime = grant.cost.get_airtime(byte_count) + TURN_OVERHEAD;
         let turn = context.link.start_turn(now, grant, byte_count);
-        self.running.insert(id, RunningTurn { id: turn, airtime, known_write_count: upload.count_known_writes() });
-        self.virtual_time = self.virtual_time.max(finish_time);
+        self.running
+            .insert(id, RunningTurn { id: turn, airtime, known_write_count: upload.count_known_writes(), is_recent });
+        // A turn ahead of the order must not make the tags of the others look old.
+        self.virtual_time =
+            self.virtual_time.max(self.order.first().map_or(finish_time, |&(time, _)| time.min(finish_time)));
         self.next_turn_times.insert(turn.cell, now + airtime.min(2 * MAX_BACKLOG_AIRTIME).mul_f64(turn_period));
         Some((connection, upload, max_bytes))
     }

@@ -12,7 +12,7 @@ use pallas_wire::write_block::DecodedBlock;
 use super::Service;
 use super::admission::{InvalidOffer, Offer};
 use super::bundler::MIN_CHANGE_BYTES;
-use super::upload_turns::{BlockState, Upload, UploadKind};
+use super::upload_turns::{BlockState, MAX_RECENT_WRITE_COUNT, Upload, UploadKind};
 use crate::Effect;
 use crate::context::Context;
 use crate::effect::Source;
@@ -86,9 +86,12 @@ impl Service {
         remaining_write_count: u32,
     ) {
         self.turns.record_turn_size(offer.as_ref().map_or(0, |offer| offer.envelopes.len()), compressed_bytes);
+        let is_recent = self.turns.has_recent_turn(connection);
         self.finish_backlog_turn(context, connection, compressed_bytes, remaining_write_count);
         self.queue_writes(context, connection, offer, true);
-        self.bundle_backlog(context, connection, None);
+        if !is_recent {
+            self.bundle_backlog(context, connection, None);
+        }
     }
 
     pub(super) fn finish_backlog_turn(
@@ -107,7 +110,11 @@ impl Service {
 
     pub(super) fn request_backlog_turn(&mut self, context: &Context, connection: ConnectionId, write_count: u32) {
         // The next tick decides whether it gets a block. Until then it must not overtake those that wait for theirs.
-        let block = if self.uses_blocks { BlockState::Planned } else { BlockState::Unused };
+        let block = if self.turns.is_long_drain && write_count > MAX_RECENT_WRITE_COUNT {
+            BlockState::Planned
+        } else {
+            BlockState::Unused
+        };
         self.turns.push_upload(context, connection, Upload::Backlog { write_count, block });
     }
 
@@ -155,15 +162,16 @@ impl Service {
         let (bundler, queues) = (&self.admission.bundler, &self.admission.queues);
         // A bulk write that waits for space delays only its own device (rule B2).
         let can_advance = |source| self.admission.waiting.get(&source).is_none_or(|demand| !demand.is_bulk());
-        let has_capacity = !self.is_in_startup_period(context.now)
-            && self.unsealed.admits_backlogs(context.config.archive.bundle_raw_bytes)
+        let has_started = !self.is_in_startup_period(context.now);
+        let has_capacity = self.unsealed.admits_backlogs(context.config.archive.bundle_raw_bytes)
             && self.decoding_blocks.len() < MAX_DECODING_BLOCKS
             && bundler.sum_encoded_bytes() < MAX_WAITING_ENCODED_BYTES
             && bundler.sum_raw_bytes() + queues.sum_granted_bytes(can_advance)
                 < MAX_WAITING_BUNDLES * context.config.archive.bundle_raw_bytes;
-        let is_ready = |connection, upload: &Upload| match upload {
+        let is_ready = |connection, upload: &Upload, is_recent| match upload {
             Upload::Backlog { .. } => {
-                has_capacity
+                has_started
+                    && (has_capacity || is_recent)
                     && !self.decoding_blocks.contains_key(&connection)
                     && queues.get_granted_bytes(Source::Device(connection)) == 0
             }

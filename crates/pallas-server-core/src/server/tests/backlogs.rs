@@ -1,5 +1,7 @@
 //! Turns, bundles and the pace of requests (rule T6).
 
+use std::ops::Range;
+
 use pallas_codec::entry::{Outcome, WriteId, WritePosition};
 use pallas_wire::acceptor_message::AcceptorRequest;
 use pallas_wire::backlog::CompressedWrites;
@@ -260,4 +262,26 @@ fn a_later_batch_states_the_outcomes_of_a_bundle_and_a_spare_takes_them_over() {
     assert_eq!(stated[7], Some(Outcome::Conflict));
     let spare = replace_server(&mut cluster);
     assert_eq!(cluster.servers[spare].workspace.log, cluster.servers[0].workspace.log);
+}
+
+#[test]
+fn in_a_long_drain_recent_writes_wait_for_no_backlog_and_no_bundle() {
+    let mut cluster = Cluster::start_site(40);
+    cluster.run_for_seconds(2);
+    let request = ClientRequest::RequestTurn { write_count: 5_000 };
+    cluster.devices[1..].iter_mut().for_each(|device| device.send_request(request.clone()));
+    cluster.run_for_seconds(1);
+    let count_grants = |cluster: &Cluster, devices: Range<usize>| {
+        let replies = cluster.devices[devices].iter().flat_map(|device| &device.replies);
+        replies.filter(|reply| matches!(reply, ClientReply::TurnGranted { .. })).count()
+    };
+    let (writes, earlier_count) = (create_backlog(&mut cluster, 0), count_grants(&cluster, 1..40));
+
+    cluster.devices[0].send_request(ClientRequest::RequestTurn { write_count: 100 });
+
+    cluster.wait_until(|cluster| count_grants(cluster, 0..1) == 1);
+    assert!(count_grants(&cluster, 1..40) <= earlier_count + 1);
+    send_turn(&mut cluster, 0, &writes[..100]);
+    cluster.wait_until_saved(0, &writes[99]);
+    assert_eq!(list_batches(&cluster).iter().map(|batch| batch.writes.len()).sum::<usize>(), 100);
 }
