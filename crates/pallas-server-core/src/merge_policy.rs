@@ -20,6 +20,11 @@ const SMALLEST_TIER_BYTES: u64 = 1 << 20;
 /// How many segments of one tier make a segment of the next.
 const TIER_FANOUT: u64 = 4;
 
+/// Below the lowest tier, a segment of this size is rewritten only once the newer ones have this fraction of its size.
+/// A quiet site would otherwise place up to a whole tier again after every third seal.
+const MIN_RETAINED_BYTES: u64 = 16 << 10;
+const RETAINED_SIZE_DIVISOR: u64 = 8;
+
 /// The tier of the immutable segments of [`MergePolicy::TimeOrdered`]: 64 MiB.
 const IMMUTABLE_TIER: u32 = 3;
 
@@ -72,7 +77,12 @@ impl MergePolicy {
                 return Some(first_index..index);
             }
         }
-        Some(index..raw_sizes.len()).filter(|remainder| remainder.len() as u64 >= TIER_FANOUT)
+        let is_retained = |&index: &usize| {
+            raw_sizes[index]
+                >= MIN_RETAINED_BYTES.max(RETAINED_SIZE_DIVISOR * raw_sizes[index + 1..].iter().sum::<u64>())
+        };
+        let start = (index..raw_sizes.len()).find(|index| !is_retained(index))?;
+        Some(start..raw_sizes.len()).filter(|remainder| remainder.len() as u64 >= TIER_FANOUT)
     }
 
     /// Returns the ascending raw offsets at which the segments of a history of `total_bytes` end just before a full
@@ -138,6 +148,10 @@ mod tests {
     /// Appends one seal and runs the merges that become due. Returns the raw sizes of their inputs.
     fn seal_and_merge(policy: MergePolicy, raw_sizes: &mut Vec<u64>) -> Vec<u64> {
         raw_sizes.push(SEAL_BYTES);
+        run_due_merges(policy, raw_sizes)
+    }
+
+    fn run_due_merges(policy: MergePolicy, raw_sizes: &mut Vec<u64>) -> Vec<u64> {
         let mut input_sizes = Vec::new();
         loop {
             let start = usize::from(policy.is_base(raw_sizes[0]));
@@ -174,6 +188,17 @@ mod tests {
             assert!(raw_sizes.len() <= 17, "{raw_sizes:?}");
             assert!(seal_count < 100 || raw_sizes[0] * 105 >= (seal_count - 1) * SEAL_BYTES * 100, "{raw_sizes:?}");
         }
+    }
+
+    #[test]
+    fn the_merges_of_tiny_seals_do_not_grow_with_the_earlier_ones() {
+        let (mut raw_sizes, mut merged_bytes) = (Vec::new(), 0);
+        for _ in 0..5_000 {
+            raw_sizes.push(200);
+            merged_bytes += run_due_merges(MergePolicy::default(), &mut raw_sizes).iter().sum::<u64>();
+            assert!(raw_sizes.len() <= 7, "{raw_sizes:?}");
+        }
+        assert!(merged_bytes < 40 * raw_sizes.iter().sum::<u64>(), "{merged_bytes} bytes were merged");
     }
 
     #[test]
