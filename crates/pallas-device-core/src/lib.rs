@@ -55,7 +55,7 @@ use rand::Rng;
 use self::attachments::OpenUploads;
 pub use self::attachments::{Completion, UploadPart, UploadState, UploadStep};
 pub use self::block_jobs::{BlockJob, BlockResult};
-pub use self::client::{BootTime, Client, ConcurrentEdit, DeviceValue, PeerChange, PendingUpload};
+pub use self::client::{BootTime, Client, ConcurrentEdit, DeviceValue, PeerChange, PendingUpload, PreparedWrite};
 pub use self::error::ClientError;
 pub use self::idempotency::REMEMBERED_IDEMPOTENCY_KEY_COUNT;
 pub use self::ready::{Output, Ready};
@@ -188,8 +188,16 @@ impl Device {
 
     /// Appends a write to the outbox (rule W1). It is accepted once the transaction has committed.
     pub fn submit_write(&mut self, storage: &mut dyn Storage, request: WriteRequest) -> Result<WriteId, ClientError> {
-        let digests = request.compute_digests();
-        self.submit_changes(storage, request.changes, request.time_ms, digests)
+        self.submit_prepared_write(storage, PreparedWrite::new(request)?)
+    }
+
+    /// Runs one slice of the lookups of a large write, and returns whether [`Self::submit_prepared_write`] is next.
+    pub fn prepare_write(
+        &mut self,
+        storage: &mut dyn Storage,
+        write: &mut PreparedWrite,
+    ) -> Result<bool, StorageError> {
+        self.client.prepare_write(storage, write)
     }
 
     fn submit_changes(
@@ -199,10 +207,19 @@ impl Device {
         time_ms: i64,
         digests: Option<idempotency::RequestDigests>,
     ) -> Result<WriteId, ClientError> {
-        let descriptor_changes =
-            Vec::from_iter(changes.iter().filter(|change| change.key.collection == ATTACHMENT_COLLECTION).cloned());
+        self.submit_prepared_write(storage, PreparedWrite::from_changes(changes, time_ms, digests)?)
+    }
+
+    /// As [`Self::submit_write`].
+    pub fn submit_prepared_write(
+        &mut self,
+        storage: &mut dyn Storage,
+        write: PreparedWrite,
+    ) -> Result<WriteId, ClientError> {
+        let descriptor_changes = write.changes.iter().filter(|change| change.key.collection == ATTACHMENT_COLLECTION);
+        let (descriptor_changes, time_ms) = (Vec::from_iter(descriptor_changes.cloned()), write.time_ms);
         let next_write_id = self.client.get_next_write_id();
-        let write_id = self.client.submit_changes(storage, changes, time_ms, digests)?;
+        let write_id = self.client.submit_prepared_write(storage, write)?;
         // A repeated request supersedes no upload.
         if write_id == next_write_id {
             descriptor_changes.iter().try_for_each(|change| self.supersede_uploads(storage, change, time_ms))?;

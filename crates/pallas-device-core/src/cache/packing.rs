@@ -159,14 +159,13 @@ impl Cache {
         }
     }
 
-    /// Returns a sort key by which the records of one pack are adjacent.
-    pub fn find_pack_order(&self, key: &RecordKey) -> impl Ord + use<> {
-        self.packs.find_record(key)
+    pub fn find_pack_id(&self, key: &RecordKey) -> Option<impl Copy + Ord + use<>> {
+        self.packs.find_record(key).map(|(id, _)| id)
     }
 
     /// Sorts `keys` so that the records of one pack are adjacent, and reading them decodes it once.
     pub fn sort_by_pack(&self, keys: &mut [RecordKey]) {
-        keys.sort_by_cached_key(|key| self.find_pack_order(key));
+        keys.sort_by_cached_key(|key| self.packs.find_record(key));
     }
 
     /// Returns true only if the subscription in `slot` holds the record under `key`, and the first field of the index of

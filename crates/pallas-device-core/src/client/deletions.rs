@@ -3,12 +3,9 @@
 //! The cache holds no descriptor of a record that it knows as deleted, because either row may be evicted first. A
 //! server lists a descriptor only while its record is not deleted, so an answer with one outdates an older deletion.
 
-use std::collections::BTreeSet;
-
 use pallas_codec::entry::{LogEntry, Operation, RecordKey, WriteId, WritePosition};
 use pallas_wire::attachment::{AttachmentKey, create_descriptor_prefix};
 use pallas_wire::collection::{ATTACHMENT_COLLECTION, is_reserved_collection};
-use pallas_wire::envelope::MAX_SEEN_ATTACHMENTS;
 use pallas_wire::query::Query;
 use pallas_wire::write::Change;
 
@@ -188,23 +185,18 @@ impl Client {
         Ok(record.state.value().is_some() && !record.overlay.is_replaced)
     }
 
-    /// Returns the versions that the app has read of the attachments of the records that `changes` delete. The deletion
+    /// Returns the versions that the app has read of the attachments of the record that `change` deletes. The deletion
     /// is listed as a conflict if it hides any other that is not the device's own.
     pub(super) fn list_seen_attachments(
         &mut self,
         storage: &mut dyn Storage,
-        changes: &[Change],
-    ) -> Result<BTreeSet<WritePosition>, StorageError> {
-        let mut versions = BTreeSet::new();
-        for change in changes {
-            if change.operation != Operation::Delete || is_reserved_collection(&change.key.collection) {
-                continue;
-            }
-            for key in self.list_cached_attachments(storage, &change.key)? {
-                versions.insert(self.cache.load_entry(storage, &key)?.marks.version);
-            }
+        change: &Change,
+    ) -> Result<Vec<WritePosition>, StorageError> {
+        if change.operation != Operation::Delete || is_reserved_collection(&change.key.collection) {
+            return Ok(Vec::new());
         }
-        Ok(versions.into_iter().filter(|version| version.0 > 0).take(MAX_SEEN_ATTACHMENTS).collect())
+        let keys = self.list_cached_attachments(storage, &change.key)?;
+        keys.iter().map(|key| Ok(self.cache.load_entry(storage, key)?.marks.version)).collect()
     }
 
     /// Makes each cached descriptor of the deleted `record` missing, unless it is newer.

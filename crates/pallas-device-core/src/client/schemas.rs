@@ -55,6 +55,10 @@ impl Schemas {
         self.announced_position = self.announced_position.max(position);
     }
 
+    pub fn get_position(&self) -> WritePosition {
+        self.saved.position
+    }
+
     pub fn end_session(&mut self) {
         (self.download, self.next_time) = Default::default();
     }
@@ -107,34 +111,32 @@ impl Client {
         Ok(saved.by_collection.get(collection).cloned())
     }
 
-    /// Fails if `changes` leave a record, as the device shows it, in conflict with the schema of its collection.
-    pub(super) fn check_schemas(&mut self, storage: &mut dyn Storage, changes: &[Change]) -> Result<(), ClientError> {
-        let collections = changes.iter().map(|change| &change.key.collection).dedup().unique();
-        for collection in collections.filter(|collection| !is_reserved_collection(collection)) {
-            let Some(json) = self.find_schema(storage, collection)? else { continue };
-            self.schemas.compile_schema(collection, json);
-            let indexes = changes.iter().positions(|change| change.key.collection == *collection);
-            let indexes = indexes.sorted_by_key(|&index| &changes[index].key.id).collect_vec();
-            for indexes in indexes.chunk_by(|&left, &right| changes[left].key.id == changes[right].key.id) {
-                let operations =
-                    indexes.iter().map(|&index| (changes[index].operation, &changes[index].value)).collect_vec();
-                let last_index = indexes[indexes.len() - 1];
-                let needs_record = operations
-                    .iter()
-                    .all(|(operation, _)| matches!(operation, Operation::Patch | Operation::Increment));
-                let entry =
-                    needs_record.then(|| self.load_overlaid_entry(storage, &changes[last_index].key)).transpose()?;
-                let (_, Some(schema)) = &self.schemas.compiled[collection] else { break };
-                let current = entry.as_ref().and_then(|entry| entry.state.value());
-                schema.check_changes(current, &operations).map_err(|Violation { member, reason, .. }| {
-                    let prefix = if changes.len() > 1 { format!("writes[{last_index}]: ") } else { String::new() };
-                    let subject = if member.is_empty() { "the record".into() } else { format!("member {member:?}") };
-                    let message = format!("{prefix}{subject} breaks the schema of collection {collection:?}: {reason}");
-                    ClientError::SchemaViolation { member, message }
-                })?;
-            }
+    /// Fails if the `changes` at `indexes` leave their one record, as the device shows it, in conflict with its schema.
+    pub(super) fn check_schema(
+        &mut self,
+        storage: &mut dyn Storage,
+        changes: &[Change],
+        indexes: &[usize],
+    ) -> Result<(), ClientError> {
+        let last_index = indexes[indexes.len() - 1];
+        let key @ RecordKey { collection, .. } = &changes[last_index].key;
+        if is_reserved_collection(collection) {
+            return Ok(());
         }
-        Ok(())
+        let Some(json) = self.find_schema(storage, collection)? else { return Ok(()) };
+        self.schemas.compile_schema(collection, json);
+        let operations = indexes.iter().map(|&index| (changes[index].operation, &changes[index].value)).collect_vec();
+        let needs_record =
+            operations.iter().all(|(operation, _)| matches!(operation, Operation::Patch | Operation::Increment));
+        let entry = needs_record.then(|| self.load_overlaid_entry(storage, key)).transpose()?;
+        let (_, Some(schema)) = &self.schemas.compiled[collection] else { return Ok(()) };
+        let current = entry.as_ref().and_then(|entry| entry.state.value());
+        schema.check_changes(current, &operations).map_err(|Violation { member, reason, .. }| {
+            let prefix = if changes.len() > 1 { format!("writes[{last_index}]: ") } else { String::new() };
+            let subject = if member.is_empty() { "the record".into() } else { format!("member {member:?}") };
+            let message = format!("{prefix}{subject} breaks the schema of collection {collection:?}: {reason}");
+            ClientError::SchemaViolation { member, message }
+        })
     }
 
     /// Asks for the next page of schemas if the device's are outdated, and returns the time of the next attempt.

@@ -2,17 +2,14 @@
 
 use itertools::Either;
 use pallas_codec::entry::{Operation, RecordKey, WriteId, WritePosition};
-use pallas_model::record::validate_change;
 use pallas_wire::collection::is_reserved_collection;
-use pallas_wire::envelope::WriteContext;
 use pallas_wire::query::{MAX_PAGE_BYTES, MAX_PAGE_ITEMS, Page};
-use pallas_wire::write::{Change, MAX_BATCH_CHANGES, MAX_WRITE_BYTES, Receipt, Write};
+use pallas_wire::write::{Change, MAX_BATCH_CHANGES, Receipt, Write};
 
-use super::Client;
 use super::observation::parse_record_key;
+use super::{Client, PreparedWrite};
 use crate::cache::{CacheEntry, LOWEST_VERSION};
 use crate::idempotency::RequestDigests;
-use crate::outbox::lacks_read_version;
 use crate::storage::{Storage, StorageError, Table};
 use crate::{ClientError, WriteFilter, WriteRequest, WriteState, WriteSummary};
 
@@ -23,31 +20,35 @@ const TRIMMED_ROWS_PER_WRITE: usize = 2;
 
 impl Client {
     pub fn submit_write(&mut self, storage: &mut dyn Storage, request: WriteRequest) -> Result<WriteId, ClientError> {
-        let digests = request.compute_digests();
-        self.submit_changes(storage, request.changes, request.time_ms, digests)
+        self.submit_prepared_write(storage, PreparedWrite::new(request)?)
     }
 
     pub(crate) fn submit_changes(
         &mut self,
         storage: &mut dyn Storage,
-        mut changes: Vec<Change>,
+        changes: Vec<Change>,
         time_ms: i64,
         digests: Option<RequestDigests>,
     ) -> Result<WriteId, ClientError> {
-        validate_changes(&changes)?;
+        self.submit_prepared_write(storage, PreparedWrite::from_changes(changes, time_ms, digests)?)
+    }
+
+    pub fn submit_prepared_write(
+        &mut self,
+        storage: &mut dyn Storage,
+        mut prepared: PreparedWrite,
+    ) -> Result<WriteId, ClientError> {
+        let digests = prepared.digests;
         if let Some(digests) = digests
             && let Some(write_id) = self.idempotency_keys.find_write(storage, digests)?
         {
             return Ok(write_id);
         }
-        self.check_schemas(storage, &changes)?;
-        let has_unknown_read_versions = self.fill_read_versions(storage, &mut changes)?;
-        let seen_attachments = self.list_seen_attachments(storage, &changes)?;
-        let mut context = WriteContext { seen_attachments, has_unknown_read_versions, ..self.outbox.create_context() };
-        if changes.iter().any(|change| is_creation(change, has_unknown_read_versions)) {
+        let mut context = self.finish_lookups(storage, &mut prepared)?;
+        if prepared.changes.iter().any(|change| is_creation(change, context.has_unknown_read_versions)) {
             context.earlier_markers = self.outbox.get_earlier_markers().into();
         }
-        let write = self.outbox.create_write(time_ms, changes);
+        let write = self.outbox.create_write(prepared.time_ms, prepared.changes);
         self.check_large_write(&write)?;
         self.trim_history(storage)?;
         let is_stored = self.outbox.append_write(storage, &write, context, |storage| {
@@ -79,24 +80,6 @@ impl Client {
         Ok(())
     }
 
-    /// Tells the server what the app has seen of each record, which decides whether a change is a conflict. Returns
-    /// whether [`LOWEST_VERSION`] stands for an unknown version.
-    fn fill_read_versions(&mut self, storage: &mut dyn Storage, changes: &mut [Change]) -> Result<bool, StorageError> {
-        let mut has_unknown_version = false;
-        let mut changes = Vec::from_iter(changes);
-        changes.sort_by_cached_key(|change| self.cache.find_pack_order(&change.key));
-        for change in changes {
-            if let Some(expected) = change.if_version {
-                change.read_version = self.follows_own_writes(storage, &change.key, expected)?.then_some(expected);
-            } else if lacks_read_version(change) {
-                let version = self.find_read_version(storage, &change.key)?;
-                has_unknown_version |= version.is_none();
-                change.read_version = Some(version.unwrap_or(LOWEST_VERSION));
-            }
-        }
-        Ok(has_unknown_version)
-    }
-
     /// Returns `None` if the device has lost the version.
     pub(super) fn find_read_version(
         &mut self,
@@ -126,7 +109,7 @@ impl Client {
 
     /// Returns whether `if_version=expected` disregards the device's own later writes. The app cannot name the version
     /// of a write that is pending, or that was overlaid when it read the record.
-    fn follows_own_writes(
+    pub(super) fn follows_own_writes(
         &mut self,
         storage: &mut dyn Storage,
         key: &RecordKey,
@@ -234,21 +217,6 @@ impl Client {
 
 pub(super) fn is_page_full(item_count: usize, byte_count: usize, limit: u32) -> bool {
     item_count >= limit.clamp(1, MAX_PAGE_ITEMS) as usize || byte_count >= MAX_PAGE_BYTES
-}
-
-fn validate_changes(changes: &[Change]) -> Result<(), ClientError> {
-    if changes.is_empty() {
-        return Err(ClientError::InvalidRequest("a batch needs at least one write".into()));
-    }
-    ClientError::check_limit("writes", changes.len(), MAX_BATCH_CHANGES)?;
-    ClientError::check_limit("bytes", changes.iter().map(|change| change.value.len()).sum(), MAX_WRITE_BYTES)?;
-    for (index, change) in changes.iter().enumerate() {
-        validate_change(&change.key, change.operation, &change.value).map_err(|error| match changes.len() {
-            1 => error.into(),
-            _ => ClientError::InvalidRequest(format!("writes[{index}]: {error}")),
-        })?;
-    }
-    Ok(())
 }
 
 /// Returns whether `change` puts a record of which the app has read no version, so that it repeats none of its values.

@@ -13,7 +13,7 @@ use super::erasure::{announce_erasures, erase_record};
 use super::fixture::{COLLECTION, Fixture, convert_to_json, create_change};
 use super::subscriptions::subscribe_to_prefix;
 use crate::storage::Table;
-use crate::{Consistency, PartialPages, Read, ReadValue, WriteFilter};
+use crate::{Consistency, PartialPages, PreparedWrite, Read, ReadValue, WriteFilter, WriteRequest};
 
 const PAGE_LIMIT: u32 = 10;
 
@@ -237,4 +237,29 @@ fn a_large_batch_enters_the_cache_in_slices_and_once_despite_a_restart() {
     for number in [0, RECORD_COUNT - 1] {
         assert_eq!(fixture.read_record(&create_id(number)), Ok(json!({"count": 2})));
     }
+}
+
+#[test]
+fn a_large_batch_reads_its_packs_in_slices() {
+    const RECORD_COUNT: usize = 10_000;
+    let mut fixture = create_large_subscriber(RECORD_COUNT);
+    measure_transactions(&mut fixture, |_| ());
+    let create_patches = || (0..RECORD_COUNT).map(|number| create_change(&create_id(number), Patch, json!({"age": 1})));
+    // A pending write makes the next one read the marks of its record.
+    fixture.submit_changes(create_patches().collect()).unwrap();
+    let request = WriteRequest { changes: create_patches().collect(), ..WriteRequest::default() };
+    let (mut write, mut is_prepared, mut read_counts) = (PreparedWrite::new(request).unwrap(), false, Vec::new());
+
+    fixture.storage.read_count.take();
+    while !is_prepared {
+        is_prepared = fixture.client.prepare_write(&mut fixture.storage, &mut write).unwrap();
+        read_counts.push(fixture.storage.read_count.take());
+    }
+    fixture.client.submit_prepared_write(&mut fixture.storage, write).unwrap();
+    read_counts.push(fixture.storage.read_count.take());
+
+    // The first slice also has the records that are in no pack.
+    let pack_counts = &read_counts[1..];
+    assert!(read_counts[0] < 100 && pack_counts.iter().all(|&count| count < 20), "{read_counts:?}");
+    assert!(pack_counts.iter().sum::<usize>() > RECORD_COUNT / 80, "{read_counts:?}");
 }

@@ -13,7 +13,7 @@ use serde_json::{Value, json};
 
 use super::fixture::{COLLECTION, Fixture, create_change};
 use super::subscriptions::{list_records, subscribe_to_prefix};
-use crate::ClientError;
+use crate::{ClientError, PreparedWrite, WriteRequest};
 
 fn create_schema_change(collection: &str) -> Change {
     let properties = json!({"name": {"type": "string"}, "stock": {"type": "integer", "minimum": 0}});
@@ -95,4 +95,32 @@ fn an_own_schema_applies_at_once_and_another_device_can_remove_it() {
     fixture.server.save_change(Change::new(create_schema_change(COLLECTION).key, Delete, ""));
     announce_schemas(&mut fixture);
     assert!(accepts_empty_record(&mut fixture));
+}
+
+#[test]
+fn a_batch_is_checked_against_what_has_changed_between_its_slices() {
+    let interruptions: [fn(&mut Fixture); 3] = [
+        |fixture| {
+            fixture.server.save_change(create_schema_change(COLLECTION));
+            announce_schemas(fixture);
+        },
+        |fixture| _ = fixture.submit_changes(vec![create_schema_change(COLLECTION)]).unwrap(),
+        |fixture| _ = fixture.submit_write("a", Patch, json!({"stock": 0})),
+    ];
+    for (index, interrupt) in interruptions.into_iter().enumerate() {
+        let mut fixture = Fixture::create_online();
+        let has_schema = index == 2;
+        if has_schema {
+            fixture.submit_changes(vec![create_schema_change(COLLECTION)]).unwrap();
+        }
+        fixture.submit_write("a", Put, json!({"name": "soap", "stock": u8::from(has_schema)}));
+        let changes = vec![create_change("a", Increment, json!({"stock": -1}))];
+        let mut write = PreparedWrite::new(WriteRequest { changes, ..WriteRequest::default() }).unwrap();
+        assert!(fixture.client.prepare_write(&mut fixture.storage, &mut write).unwrap());
+
+        interrupt(&mut fixture);
+
+        let result = fixture.client.submit_prepared_write(&mut fixture.storage, write);
+        assert!(matches!(result, Err(ClientError::SchemaViolation { .. })), "interruption {index}: {result:?}");
+    }
 }

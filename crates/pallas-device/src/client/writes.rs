@@ -4,7 +4,9 @@ use std::time::{Duration, Instant, SystemTime};
 
 use bytes::Bytes;
 use pallas_codec::entry::{Operation, WriteId, WritePosition};
-use pallas_device_core::{ClientError, Consistency, ReadValue, WriteFilter, WriteRequest, WriteState, WriteSummary};
+use pallas_device_core::{
+    ClientError, Consistency, PreparedWrite, ReadValue, WriteFilter, WriteRequest, WriteState, WriteSummary,
+};
 use pallas_wire::collection::{RESOLVED_CONFLICT_COLLECTION, is_reserved_collection};
 use pallas_wire::query::{Page, Query};
 use pallas_wire::write::{Change, Receipt};
@@ -118,9 +120,16 @@ impl Device {
         changes: Vec<Change>,
         idempotency_key: Option<String>,
     ) -> Result<WriteId, ClientError> {
+        let mut write = PreparedWrite::new(WriteRequest { changes, idempotency_key, ..WriteRequest::default() })?;
+        let mut is_prepared = !write.needs_slices();
+        while !is_prepared {
+            let run_slice =
+                move |engine: &mut Engine| Ok((engine.machine.prepare_write(&mut engine.store, &mut write)?, write));
+            (is_prepared, write) = self.call_engine(run_slice).await?;
+        }
         let append_write = move |engine: &mut Engine| {
-            let request = WriteRequest { changes, time_ms: get_time_ms(), idempotency_key };
-            engine.machine.submit_write(&mut engine.store, request)
+            write.time_ms = get_time_ms();
+            engine.machine.submit_prepared_write(&mut engine.store, write)
         };
         self.call_when_space_is_free(false, append_write).await
     }
