@@ -46,6 +46,8 @@ struct Bundle {
 pub struct Bundler {
     bundles: VecDeque<Bundle>,
     created_count: u64,
+    /// Set while the record store is behind. New writes would wait for each further bundle in the log.
+    pub is_paused: bool,
     /// The writes that are expected to enter the log with a bundle.
     pub bundled: ProducerTable,
     /// The open connections that have had a write in a bundle.
@@ -122,11 +124,11 @@ impl Bundler {
     }
 
     pub fn has_encoded_bundle(&self) -> bool {
-        self.bundles.front().is_some_and(|bundle| bundle.encoded.is_some())
+        !self.is_paused && self.bundles.front().is_some_and(|bundle| bundle.encoded.is_some())
     }
 
     pub fn pop_encoded_bundle(&mut self) -> Option<(Bytes, Vec<(Source, OfferedWrite)>)> {
-        let bundle = self.bundles.pop_front_if(|bundle| bundle.encoded.is_some())?;
+        let bundle = self.bundles.pop_front_if(|bundle| !self.is_paused && bundle.encoded.is_some())?;
         Some((bundle.encoded?, bundle.writes))
     }
 }

@@ -89,6 +89,8 @@ const BUNDLE_ROUND_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Admission waits while the record store is this many batches behind.
 const MAX_UNAPPLIED_BATCHES: usize = 64;
+/// No bundle starts while it is this many full bundles behind.
+const MAX_UNAPPLIED_BUNDLES: u64 = 2;
 
 /// At the start of service, backlogs wait this long for each device, whose first write and reads go ahead.
 const STARTUP_AIRTIME_PER_DEVICE: Duration = Duration::from_micros(4_500);
@@ -455,6 +457,8 @@ impl Service {
         while let Some(batch) = replicator.pop_saved_batch() {
             self.apply_batch(context, roster, batch);
         }
+        self.admission.bundler.is_paused = self.unapplied.iter().map(|batch| batch.record_bytes).sum::<u64>()
+            >= MAX_UNAPPLIED_BUNDLES * context.config.archive.bundle_raw_bytes as u64;
         self.salvage.admit_planned_writes(context, &mut self.admission);
         self.push_erasure_writes(context.archive.take_erasure_writes());
         self.collect_placed_content(context, roster);

@@ -178,8 +178,7 @@ impl RecordStore {
 
     /// Caches the records that applying `writes` will read. [`Self::apply`] meets any error again, and handles it.
     pub fn prefetch_records(&self, writes: &[AdmittedWrite]) {
-        let view = self.shared.get_view();
-        let _ = view.list_uncached_keys(writes).into_iter().try_for_each(|key| view.read_state(key).map(drop));
+        let _ = self.shared.get_view().pin_states(writes);
     }
 
     /// Forgets every entry after the sealed position, staged writes included. A new epoch starts with this.

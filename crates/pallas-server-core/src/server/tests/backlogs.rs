@@ -285,3 +285,19 @@ fn in_a_long_drain_recent_writes_wait_for_no_backlog_and_no_bundle() {
     cluster.wait_until_saved(0, &writes[99]);
     assert_eq!(list_batches(&cluster).iter().map(|batch| batch.writes.len()).sum::<usize>(), 100);
 }
+
+#[test]
+fn bundles_wait_outside_the_log_while_the_record_store_is_behind() {
+    let mut cluster = Cluster::start_site(12);
+    cluster.servers[0].machine.context.config.archive.bundle_raw_bytes = 32 << 10;
+    cluster.servers[0].apply_results = Some(Vec::new());
+    let backlog = create_backlog(&mut cluster, 0);
+    send_turn(&mut cluster, 0, &backlog);
+
+    cluster.run_for_seconds(20);
+
+    let results = cluster.servers[0].apply_results.take().unwrap();
+    assert!((2..=4).contains(&results.len()), "{} bundles wait to be applied", results.len());
+    results.into_iter().for_each(|event| cluster.pass_event(0, event));
+    cluster.wait_until_saved(0, &backlog[BACKLOG_WRITE_COUNT - 1]);
+}

@@ -40,6 +40,8 @@ pub struct ServerNode {
     pub closed_connections: Vec<ConnectionId>,
     /// If set, the results of the jobs of snapshots wait here until the scenario passes them.
     pub snapshot_results: Option<Vec<Event>>,
+    /// The same for the receipts of applied batches.
+    pub apply_results: Option<Vec<Event>>,
 }
 
 pub fn create_signing_key(index: u8) -> SigningKey {
@@ -83,6 +85,7 @@ impl ServerNode {
             stop_reason: None,
             closed_connections: Vec::new(),
             snapshot_results: None,
+            apply_results: None,
         }
     }
 
@@ -117,7 +120,11 @@ impl ServerNode {
             Effect::LoadBatches => Some(Event::BatchesLoaded(self.disk.batches.clone())),
             Effect::Store { epoch, effect } => {
                 fill_log_gaps(&mut self.workspace.log);
-                let results = self.snapshot_results.as_mut().filter(|_| matches!(effect, StoreEffect::Snapshot(_)));
+                let results = match effect {
+                    StoreEffect::Snapshot(_) => self.snapshot_results.as_mut(),
+                    StoreEffect::Apply { .. } => self.apply_results.as_mut(),
+                    _ => None,
+                };
                 let event = Event::Store { epoch, event: run_store_effect(&mut self.workspace.log, effect).unwrap() };
                 let Some(results) = results else { return Some(event) };
                 results.push(event);

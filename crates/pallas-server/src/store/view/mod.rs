@@ -77,6 +77,7 @@ impl View {
         writes.iter().zip(&receipts).try_for_each(|(admitted, receipt)| self.record_content(admitted, receipt))?;
         self.erasures.add_entries(self.tail.list_entries_from(start).map(Arc::as_ref));
         self.update_indexes(start)?;
+        self.checkpoints.unpin_checkpoints(self.tail.list_entries_from(start).map(|entry| &entry.key));
         Ok(receipts)
     }
 

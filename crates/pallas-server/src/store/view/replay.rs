@@ -53,6 +53,18 @@ impl View {
         keys.sorted_unstable().dedup().collect()
     }
 
+    /// Reads the records that `writes` depend on, and keeps their states until [`Self::apply_writes`] has used them.
+    pub fn pin_states(&self, writes: &[AdmittedWrite]) -> Result<()> {
+        let position = self.get_position();
+        for key in self.list_uncached_keys(writes) {
+            let checkpoint = Checkpoint { position, state: self.replay_stored_entries(key, position)? };
+            if fits_in_tail(&checkpoint) {
+                self.checkpoints.pin_checkpoint(key, checkpoint);
+            }
+        }
+        Ok(())
+    }
+
     /// Reads the records that `writes` depend on in parallel, because their evaluation is serial.
     pub(super) fn prefetch_states(&mut self, writes: &[AdmittedWrite]) -> Result<()> {
         let keys = self.list_uncached_keys(writes);
