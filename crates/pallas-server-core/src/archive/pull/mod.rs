@@ -45,6 +45,8 @@ use crate::membership::presence::Presence;
 /// The limits on the open and submitted stripes, which are in memory. Those of a later tier do not count.
 const MAX_BUFFERED_BYTES: u64 = 96 << 20;
 const MAX_OPEN_STRIPES: usize = 256;
+/// One fragment of each open stripe must fill several turns. A stripe with smaller fragments therefore counts half.
+const SMALL_FRAGMENT_BYTES: u64 = 16 << 10;
 /// A stripe is scarce if it has fewer online fragments than this to spare.
 const SCARCE_SOURCE_COUNT: usize = 4;
 /// The queue is sorted again at most this often while devices come and go.
@@ -374,7 +376,10 @@ impl StripeFetcher {
             let is_counted = |transfer: &&Transfer| transfer.priority.get_tier() <= next.priority.get_tier();
             let open = self.open.iter().map(|open| &open.transfer).filter(is_counted);
             let buffered = open.clone().chain(self.submitted.values().filter(is_counted));
-            buffered.map(Transfer::get_size).sum::<u64>() < MAX_BUFFERED_BYTES && open.count() < MAX_OPEN_STRIPES
+            let get_weight =
+                |transfer: &Transfer| if transfer.stripe.fragment_size() < SMALL_FRAGMENT_BYTES { 0.5 } else { 1.0 };
+            buffered.map(Transfer::get_size).sum::<u64>() < MAX_BUFFERED_BYTES
+                && open.map(get_weight).sum::<f64>() < MAX_OPEN_STRIPES as f64
         };
         let Some(transfer) = self.queued.pop_front_if(has_buffer) else { return false };
         if transfer.is_exhausted(context.presence) {

@@ -22,6 +22,9 @@ const MIN_QUOTA_SHARE: f64 = 0.01;
 const MIN_QUOTA_BYTES: u64 = 128 << 10;
 /// While at most this many measured devices wait for a turn, as many short turns between two long ones measure others.
 const PROBE_AHEAD_COUNT: usize = 3;
+/// A probe of small fragments fills at least this much of its grant. One fragment of an attachment yields no long sample,
+/// so a probe that ended after it would be repeated indefinitely.
+const MIN_PROBE_FILL_PERCENT: u64 = 90;
 /// A turn of this size loses little to the change of sender.
 const EFFICIENT_TURN_BYTES: u64 = 400 << 10;
 /// A turn takes at most this fraction of the remaining bytes, so that the last stripes do not all finish together and
@@ -120,7 +123,9 @@ impl StripeFetcher {
         let is_probe_target = |OpenTransfer { transfer, .. }: &OpenTransfer| {
             transfer.sum_unrequested_bytes(holder) > 0 && !transfer.has_foreign_partial_fragment(holder)
         };
-        let first_index = if is_measured(context, holder) { None } else { self.open.iter().position(is_probe_target) };
+        let is_probe = !is_measured(context, holder);
+        let first_index = if is_probe { self.open.iter().position(is_probe_target) } else { None };
+        let min_bytes = if is_probe { max_bytes.min(LONG_SAMPLE_BYTES) * MIN_PROBE_FILL_PERCENT / 100 } else { 0 };
         let first_index = first_index.unwrap_or(0);
         for index in (first_index..self.open.len()).chain(0..first_index) {
             let transfer = &mut self.open[index].transfer;
@@ -137,7 +142,11 @@ impl StripeFetcher {
                 let range_bytes = range.len() as u64;
                 byte_count += range_bytes;
                 ranges.push((transfer.job, transfer.stripe.get_fragment_id(location.index), range));
-                if byte_count + range_bytes > max_bytes || byte_count + max_range_bytes / 2 > max_bytes {
+                // Other stripes wait for a ranked one, so no further bytes delay its turn.
+                let is_probe_short = byte_count < min_bytes
+                    && !transfer.priority.is_ranked()
+                    && transfer.stripe.fragment_size() < LONG_SAMPLE_BYTES;
+                if !is_probe_short && byte_count + range_bytes.max(max_range_bytes / 2) > max_bytes {
                     return ranges;
                 }
             }
@@ -145,7 +154,7 @@ impl StripeFetcher {
         ranges
     }
 
-    /// Divides what `holder` has to send into equal turns of at most `max_bytes`.
+    /// Once no queued stripe can add to what `holder` has to send, divides that into equal turns of at most `max_bytes`.
     fn choose_turn_bytes(&self, holder: HolderId, max_bytes: u64) -> u64 {
         if max_bytes <= EFFICIENT_TURN_BYTES {
             return max_bytes;
@@ -153,7 +162,7 @@ impl StripeFetcher {
         let remaining_bytes = self.added_bytes.saturating_sub(self.received_bytes);
         let max_bytes = (remaining_bytes / REMAINING_BYTES_DIVISOR).clamp(EFFICIENT_TURN_BYTES, max_bytes);
         match self.sum_unrequested_bytes(holder, 2 * max_bytes) {
-            byte_count if byte_count > max_bytes => byte_count / 2,
+            byte_count if byte_count > max_bytes && self.queued.is_empty() => byte_count / 2,
             _ => max_bytes,
         }
     }
