@@ -185,6 +185,8 @@ impl Jobs {
         attachment_count: usize,
         raw_bytes: u64,
     ) -> BuildOutcome {
+        // A late seal outranks uploads, and spreading multiplies its bytes.
+        let has_uploads = self.running.values().any(|job| job.kind() == JobKind::Content);
         let Some(job) = self.running.get_mut(&id) else { return BuildOutcome::Placing };
         (job.built_hashes, job.raw_bytes) = (contents.iter().map(|content| content.hash).collect(), raw_bytes);
         job.attachment_count = attachment_count;
@@ -203,8 +205,8 @@ impl Jobs {
         };
         let (device_count, stripe_count) = (balances.count_writable_devices(space_use), new_contents.len() as u64);
         let layout = Layout::new(context, manifest, &balances, redundancy);
-        let is_spreading =
-            kind == JobKind::Manifest || kind == JobKind::Seal && incoming_bytes <= MAX_SPREAD_SEAL_BYTES;
+        let is_spreading = kind == JobKind::Manifest
+            || kind == JobKind::Seal && incoming_bytes <= MAX_SPREAD_SEAL_BYTES && !has_uploads;
         let attachments = BTreeSet::from_iter(job.built_hashes.iter().rev().take(attachment_count));
         let create_stripe = |content: StripeContent| {
             let lifetime = match is_spreading {

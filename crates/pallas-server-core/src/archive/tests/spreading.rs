@@ -1,11 +1,13 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use pallas_wire::content::ContentChunk;
+
 use super::sealing::import_stripes;
 use super::site::*;
 use crate::archive::memory_workspace::MemoryFiles;
 use crate::archive::status::{NeededSleepers, Verdict};
-use crate::archive::{AdminRequest, ArchiveEvent, RequestId};
+use crate::archive::{AdminRequest, ArchiveEvent, PendingChunk, RequestId};
 
 /// Returns k and the number of holders of the first stripe.
 fn get_layout(site: &Site) -> (u8, usize) {
@@ -55,6 +57,17 @@ fn any_dozen_devices_of_a_small_site_hold_the_history_its_merges_and_the_newest_
         site.connect(start..start + 12);
         site.rebuild_from_devices();
     }
+}
+
+#[test]
+fn a_seal_beside_uploads_is_spread_only_after_them() {
+    let mut site = Site::start(100);
+    let create_chunk = |index: u8| ContentChunk { id: index.to_string(), value: vec![index; 200_000].into() };
+    let chunks = Vec::from_iter((0..20).map(create_chunk).map(PendingChunk::new));
+    site.archive.place_content(site.now, &mut site.presence, &mut site.link, &chunks);
+    site.seal_stripes(1);
+    assert_eq!(get_layout(&site).1, 56);
+    site.run_until(|site| get_layout(site).1 == 100);
 }
 
 #[test]
