@@ -165,11 +165,16 @@ impl Layout {
             return record_count;
         }
         let reduced_count = self.redundancy.get_reduced_count(stripe.data_count, self.attachment_expansion);
-        // The limit applies if the devices that are not stable still survive f losses alone.
+        // With this n, the devices that are not stable still survive f losses alone.
         let data_count = usize::from(stripe.data_count);
-        let max_count = Some((data_count as f64 * self.attachment_expansion.ceil()) as usize)
-            .filter(|&max_count| max_count >= get_stable_target(record_count) + data_count + FAULT_BOUND);
-        record_count.min(reduced_count).min(max_count.unwrap_or(usize::MAX))
+        let min_count = get_stable_target(record_count) + data_count + FAULT_BOUND;
+        let max_count = match (data_count as f64 * self.attachment_expansion.ceil()) as usize {
+            max_count if max_count >= min_count => max_count,
+            // The stripe has the k of a smaller site, and no idle storage pays for its extra fragments.
+            _ if record_count < self.redundancy.get_target_count(stripe.data_count) => min_count,
+            _ => usize::MAX,
+        };
+        record_count.min(reduced_count).min(max_count)
     }
 
     /// Returns how many of the n fragments of `stripe` the stable devices hold. They have as many of an attachment as of
@@ -211,5 +216,37 @@ impl Layout {
         useful_count
             .saturating_sub(holder_count)
             .min(self.count_affordable_fragments(stripe).min(self.get_max_count(stripe)).saturating_sub(fragment_count))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pallas_codec::hash::Hash;
+    use pallas_wire::stripe::StripeContent;
+
+    use super::*;
+
+    /// Returns the n of a stripe of 100 kB with k = 1 on a site of 30 devices, as records and as an attachment.
+    fn get_target_counts(affordable_expansion: f64) -> [usize; 2] {
+        let layout = Layout {
+            data_count: 7,
+            device_count: 30,
+            min_fragment_bytes: 4 << 10,
+            awake_share: 1.0,
+            affordable_expansion,
+            max_expansion: affordable_expansion,
+            stripe_budget_bytes: 0.0,
+            attachment_expansion: ArchiveConfig::default().attachment_expansion,
+            redundancy: Redundancy { capacity_bytes: 200_000_000, stored_bytes: 30_000_000 },
+        };
+        let content = StripeContent::from_stripe(Hash([0; 32]), &vec![0; 100_000]);
+        let create_stripe = |is_attachment| Stripe { content, data_count: 1, locations: Vec::new(), is_attachment };
+        [false, true].map(|is_attachment| layout.get_target_count(&create_stripe(is_attachment)))
+    }
+
+    #[test]
+    fn an_attachment_of_a_smaller_site_has_extra_copies_only_in_idle_storage() {
+        assert_eq!(get_target_counts(32.0), [20, 14]);
+        assert_eq!(get_target_counts(3.0), [8, 2 * (1 + FAULT_BOUND)]);
     }
 }
