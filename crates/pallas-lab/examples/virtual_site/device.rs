@@ -8,7 +8,7 @@ use pallas_codec::entry::{RecordKey, WriteId, WritePosition};
 use pallas_device_core::acceptor::AcceptorConfig;
 use pallas_device_core::memory_storage::MemoryStorage;
 use pallas_device_core::storage::{StorageError, Transaction};
-use pallas_device_core::{Consistency, Device, Event, Input, Read, ReadId, WriteRequest};
+use pallas_device_core::{Consistency, Device, Event, Input, Read, ReadId, UploadPart, WriteRequest};
 use pallas_net::{Credential, DeviceNetworkOptions, Discovery, Endpoint, start_device_on_socket};
 use pallas_wire::access_point::AccessPoint;
 use pallas_wire::message::ServerMessage;
@@ -128,6 +128,11 @@ impl DeviceNode {
         self.pending_cards.extend(card_id.map(|id| (write_id, id)));
         self.pending_writes.insert(write_id, self.writes.len());
         self.writes.push((Instant::now(), None));
+        self.request_added.notify_one();
+    }
+
+    pub fn submit_upload(&mut self, parts: Vec<UploadPart>) {
+        parts.into_iter().for_each(|part| _ = self.machine.submit_upload_part(&mut self.storage, part).unwrap());
         self.request_added.notify_one();
     }
 

@@ -8,6 +8,7 @@
 mod device;
 mod load;
 mod network;
+mod photos;
 mod report;
 mod server;
 mod site;
@@ -60,6 +61,12 @@ struct Options {
     subscribe_to_all: bool,
     #[arg(long, default_value_t = 50)]
     history_mb: usize,
+    /// Size of a stripe of the history: 600 for the reference's records, and about 190 for photos
+    #[arg(long, default_value_t = 600)]
+    stripe_kb: usize,
+    /// Background uploads a second, of 200 kB on average
+    #[arg(long)]
+    photos: Option<f64>,
     /// Writes and reads a second, together, until the first period of --serve
     #[arg(long, default_value_t = 600.0)]
     load: f64,

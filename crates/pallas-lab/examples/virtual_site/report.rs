@@ -142,7 +142,8 @@ pub async fn print_timeline(site: Arc<Site>, interval: Duration) {
             let server = server.lock();
             let status = server.machine.get_status(server.get_time());
             let restored_bytes = status.archive.restore.map_or(0, |restore| restore.received_bytes);
-            format!("{:?} {} {:.1} MB", status.state, status.saved_position.0, restored_bytes as f64 / 1e6)
+            let megabytes = (restored_bytes + server.log_index.content_bytes) as f64 / 1e6;
+            format!("{:?} {} {megabytes:.1} MB", status.state, status.saved_position.0)
         });
         let (time, channel) = (start_time.elapsed().as_secs_f64(), describe_channel(difference, interval));
         println!("{time:5.1} {state}; {channel}; {packets}\n      messages {messages}");

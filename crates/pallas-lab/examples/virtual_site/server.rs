@@ -23,8 +23,6 @@ use crate::network::{BROADCAST_ADDRESS, SharedNetwork, VirtualSocket, get_server
 use crate::store::LogIndex;
 use crate::wait_until;
 
-/// A stripe of the history has about 600 kB, like those of the reference site.
-const ENTRIES_PER_STRIPE: usize = 2_000;
 const HISTORY_ENTRY_BYTES: usize = 300;
 /// The time in which the disk and the record store complete an effect.
 const COMPLETION_DELAY: Duration = Duration::from_millis(2);
@@ -35,7 +33,7 @@ pub struct ServerNode {
     network: SharedNetwork,
     keyring: Keyring,
     workspace: MemoryWorkspace<LogEntry>,
-    log_index: LogIndex,
+    pub log_index: LogIndex,
     start_time: tokio::time::Instant,
     completions: VecDeque<(Instant, Event)>,
     admin_reply_count: usize,
@@ -44,7 +42,7 @@ pub struct ServerNode {
 pub type SharedServer = Arc<Mutex<ServerNode>>;
 
 /// Starts an empty server. Only that of index 0 creates the site.
-pub fn start_server(network: &SharedNetwork, index: usize, credential: &Credential) -> SharedServer {
+pub fn start_server(network: &SharedNetwork, index: usize, credential: &Credential, stripe_kb: usize) -> SharedServer {
     let listen = get_server_address(index);
     let options = ServerNetworkOptions { listen, multicast: false, beacon_targets: vec![BROADCAST_ADDRESS] };
     let (endpoint, events) = start_server_on_socket(credential, options, VirtualSocket::bind(network, listen)).unwrap();
@@ -63,7 +61,7 @@ pub fn start_server(network: &SharedNetwork, index: usize, credential: &Credenti
         endpoint,
         network: network.clone(),
         keyring,
-        workspace: MemoryWorkspace::new(MemoryFiles::default(), ENTRIES_PER_STRIPE),
+        workspace: MemoryWorkspace::new(MemoryFiles::default(), stripe_kb * 1_000 / HISTORY_ENTRY_BYTES),
         log_index: LogIndex::default(),
         start_time: tokio::time::Instant::now(),
         completions: VecDeque::new(),

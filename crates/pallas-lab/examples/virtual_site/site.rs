@@ -18,6 +18,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::device::{SharedDevice, start_device};
 use crate::load::{ReadTargets, draw_exponential, generate_load};
 use crate::network::{Network, SharedNetwork, get_device_address, get_server_address};
+use crate::photos::generate_photos;
 use crate::report::RebuildTimes;
 use crate::server::{SharedServer, import_history, start_server};
 use crate::subscribers::start_subscriptions;
@@ -54,7 +55,7 @@ impl Site {
         fleet.create_site("site").unwrap();
         let issue_credential =
             |role, name: &str| fleet.issue_credential("site", role, name, Access::default()).unwrap();
-        let primary = start_server(&network, 0, &issue_credential(Role::Server, "primary"));
+        let primary = start_server(&network, 0, &issue_credential(Role::Server, "primary"), options.stripe_kb);
         let devices = Vec::from_iter((0..options.devices + options.absent_devices).map(|index| {
             network.lock().medium.add_station();
             start_device(&network, index, &issue_credential(Role::Device, &format!("device-{index}")))
@@ -76,6 +77,7 @@ impl Site {
             read_targets: Mutex::default(),
         });
         tokio::spawn(generate_load(site.clone()));
+        site.options.photos.inspect(|&rate| _ = tokio::spawn(generate_photos(site.clone(), rate)));
         (0..site.options.roaming_devices).for_each(|index| _ = tokio::spawn(site.clone().move_device(index)));
         (0..site.options.devices).for_each(|index| _ = tokio::spawn(site.clone().report_access_points(index)));
         site
@@ -133,7 +135,7 @@ impl Site {
     /// Starts an empty spare, and enters each time in `times` when it is reached.
     pub async fn rebuild_server(&self, times: &mut RebuildTimes) {
         let start_time = Instant::now();
-        *self.server.lock() = Some(start_server(&self.network, 1, &self.spare_credential));
+        *self.server.lock() = Some(start_server(&self.network, 1, &self.spare_credential, self.options.stripe_kb));
         wait_until(|| self.get_server_state() == Some(ServerState::Serving)).await;
         times.serving = Some(start_time.elapsed());
         let serving_time = Instant::now();

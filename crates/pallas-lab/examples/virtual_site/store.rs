@@ -4,6 +4,7 @@ use std::collections::{BTreeSet, HashMap};
 
 use pallas_codec::entry::{LogEntry, ProducerId, RecordKey, WriteId};
 use pallas_server_core::{StoreEffect, StoreEvent, run_store_effect};
+use pallas_wire::collection::CHUNK_COLLECTION;
 use pallas_wire::query::Query;
 
 /// The history of a hot key grows without bound, and only the size of its answers matters here.
@@ -16,6 +17,8 @@ pub struct LogIndex {
     writes: HashMap<WriteId, usize>,
     producers: HashMap<ProducerId, usize>,
     entry_count: usize,
+    /// The size of the chunks of attachments that have been applied.
+    pub content_bytes: u64,
 }
 
 impl LogIndex {
@@ -44,7 +47,13 @@ impl LogIndex {
                 let mut entries = select_entries(changes.flat_map(|change| find_entries(&change.key)).collect());
                 let known_count = entries.len();
                 let receipts = pallas_model::record::append_writes(&mut entries, writes);
-                log.extend(entries.drain(known_count..));
+                for mut entry in entries.drain(known_count..) {
+                    // A real seal takes over the stripe of a chunk, and does not place its bytes again.
+                    if entry.key.collection == CHUNK_COLLECTION {
+                        self.content_bytes += std::mem::take(&mut entry.value).len() as u64;
+                    }
+                    log.push(entry);
+                }
                 return StoreEvent::Applied(receipts);
             }
             StoreEffect::FindReceipts(lookup) => {
