@@ -36,6 +36,9 @@ const TRIAL_DURATION: Duration = Duration::from_secs(30);
 const CONCLUSIVE_LOSS_COUNT: f64 = 50.0;
 const CONCLUSIVE_LOSS_TOLERANCE: f64 = 0.1;
 const LOSSES_PER_LATE_PACKET: u64 = 2;
+/// Many stations that hear each other lose up to this share when their load jumps, until a pace has lasted this long.
+const MAX_ONSET_LOSS: f64 = 0.35;
+const ONSET_DURATION: Duration = Duration::from_secs(2);
 /// The onset of an overload can yield some such evidence, so only this many times as much gives a long lifetime.
 const LASTING_EVIDENCE_COUNT: u32 = 3;
 /// The least lifetime of such a verdict, and of one that the last server has made.
@@ -106,7 +109,7 @@ impl CellContention {
     }
 
     /// Returns the share of `counts` that is lost beyond the noise. It is at most a multiple of the late ones.
-    fn record_losses(&mut self, counts: PacketCounts, burst_loss: f64) -> f64 {
+    fn record_losses(&mut self, counts: PacketCounts, burst_loss: f64, is_onset: bool) -> f64 {
         let total = counts.total as f64;
         if counts.late as f64 <= total * MAX_CALM_LATE_SHARE {
             let weight = total / (total + NOISE_AVERAGING_COUNT);
@@ -116,6 +119,7 @@ impl CellContention {
         let lost_count = count_collision_losses(counts) as f64;
         self.excess_loss_count = (self.excess_loss_count + lost_count - total * (noise + LOSS_TOLERANCE)).max(0.0);
         let explained_count = counts.queued as f64 + total * CONCLUSIVE_LOSS_TOLERANCE;
+        let explained_count = explained_count.max(if is_onset { total * MAX_ONSET_LOSS } else { 0.0 });
         self.conclusive_loss_count = (self.conclusive_loss_count + lost_count - explained_count).max(0.0);
         lost_count / total - noise
     }
@@ -168,6 +172,8 @@ impl Contention {
     pub fn record_load(&mut self, now: Instant, load: &LinkLoad, site: SiteShape) {
         let (is_hidden, was_pacing) = (self.has_hidden_stations(now), self.is_pacing(now));
         let is_hinted = self.hidden_until.is_none() && load.hidden_hint_count >= MIN_HINT_COUNT;
+        let has_settled_pace = was_pacing && self.hidden_until.is_some_and(|time| now >= time + ONSET_DURATION);
+        let is_onset = site.is_crowded && !is_hidden && !has_settled_pace;
         let (mut has_evidence, mut is_conclusive) = (is_hinted, false);
         self.cells.retain(|_, cell| now - cell.adaptation.0 < CELL_LIFETIME);
         for &(cell, counts) in &load.packet_counts {
@@ -177,7 +183,7 @@ impl Contention {
                 ..CellContention::default()
             });
             let Some(counts) = cell.take_counts(now, counts) else { continue };
-            let excess_loss = cell.record_losses(counts, load.burst_loss);
+            let excess_loss = cell.record_losses(counts, load.burst_loss, is_onset);
             // Without frames, packets are also late behind the long ones of stations that they hear.
             let late_share = match is_hidden {
                 true => (counts.late + count_collision_losses(counts)) as f64 / counts.total as f64,
@@ -295,7 +301,7 @@ mod tests {
 
     #[test]
     fn only_losses_beside_late_packets_and_without_a_queue_give_frames_at_once_and_for_long() {
-        let unqueued = PacketCounts { queued: 10, ..COLLAPSING };
+        let unqueued = PacketCounts { lost: 50, queued: 10, ..COLLAPSING };
         let verdicts = [unqueued, COLLAPSING, PacketCounts { late: 0, queued: 0, ..COLLAPSING }].map(|counts| {
             let mut contention = Contention::default();
             let load = LinkLoad { packet_counts: vec![(CELLS[0], counts)], ..LinkLoad::default() };
@@ -305,6 +311,17 @@ mod tests {
             contention.has_hidden_stations(Instant(CONCLUSIVE_VERDICT_LIFETIME))
         });
         assert_eq!(verdicts, [true, false, false]);
+    }
+
+    #[test]
+    fn a_short_overload_of_a_crowded_site_gives_no_frames() {
+        let counts = PacketCounts { queued: 10, ..COLLAPSING };
+        let (mut contention, load) =
+            (Contention::default(), LinkLoad { packet_counts: vec![(CELLS[0], counts)], ..LinkLoad::default() });
+        for time in (0..20).map(|tick| Instant(Duration::from_millis(100 * tick))) {
+            contention.record_load(time, &load, SiteShape { is_crowded: true, ..SITE });
+        }
+        assert!(!contention.has_hidden_stations(Instant(ONSET_DURATION)));
     }
 
     #[test]
