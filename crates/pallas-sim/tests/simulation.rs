@@ -73,10 +73,11 @@ fn no_seal_splits_a_bundle_whose_successor_lacks_space() {
 
 /// A page ends within a batch; a delayed page restores a copy that an own edit moves into a newer page that omitted it;
 /// a feed shows an edit of a record that has entered a subscription; and an index page omits an uncached record whose own
-/// write lacks its receipt. In the last two, a restart brings back marks that a full store could not replace.
+/// write lacks its receipt. In the next two, a restart brings back marks that a full store could not replace. In the
+/// last, an incomplete page omits a record whose absence a released edit has refuted.
 #[test]
 fn the_seeds_of_former_wrong_answers_have_no_violation() {
-    for seed in [25_364, 153_702_671, 153_709_664, 26_606, 33_087, 36_721, 1_948, 8_365] {
+    for seed in [25_364, 153_702_671, 153_709_664, 26_606, 33_087, 36_721, 1_948, 8_365, 640_403_954] {
         assert_eq!(pallas_sim::campaign::run_answers_seed(seed, Options::default()).violations, [].into());
     }
 }

@@ -187,7 +187,10 @@ impl Client {
         let (key, snapshot, range) = (&entry.key.clone(), basis.snapshot.unwrap_or_default(), basis.range);
         let was_in_page = basis.find_row(entry).is_some();
         let is_current = entry.snapshot.position >= snapshot.position && entry.state != CachedState::Unknown;
-        let absence_position = (entry.state == CachedState::Missing).then_some(entry.snapshot.position);
+        // A released edit that has refuted the absence leaves the state unknown, at the position of the absence.
+        let may_be_missing =
+            entry.state.value().is_none() && (entry.state == CachedState::Missing || entry.snapshot.position.0 > 0);
+        let absence_position = may_be_missing.then_some(entry.snapshot.position);
         self.overlay.apply_outbox(storage, &self.outbox, entry)?;
         // A write that only awaits its receipt may have been superseded.
         let first_pending_index = self.outbox.keys.find_by_key(key, self.outbox.pending_indexes().start).next();
