@@ -96,6 +96,7 @@ impl History {
         );
         let issued_at = self.erasures.issued_at.get(&original_id).copied();
         self.erasures.issued_at.extend(issued_at.map(|issued_at| (id, issued_at)));
+        self.known_markers.extend(self.known_markers.get(&original_id).map(|&marker| (id, marker)));
     }
 
     /// Requires that `entry`, the last of `branch`, is logged once, and has no value that is invented or erased.
