@@ -80,7 +80,7 @@ with Site(FAST_SEAL) as site:
     check_equal("changes after a list's position", [*new_ids, "ward-4"], list_change_ids(reader, page["position"]))
 
     # No device has shown such a position in the old branch.
-    for _ in range(3):
+    for _batch_index in range(3):
         changes = [{"op": "put", "collection": "patients", "id": str(index), "value": {}} for index in range(500)]
         doctor.wait_until_saved(doctor.send_request("POST", "/v1/batch", {"writes": changes})[1]["write_id"])
     late_page = list_notes(reader)
