@@ -6,7 +6,7 @@ use super::Client;
 use super::observation::{Evidence, Observation};
 use super::page::PageBasis;
 use super::view::PageQuery;
-use crate::cache::ShownVersion;
+use crate::cache::{CacheEntry, ShownVersion};
 use crate::request::ShownVersions;
 use crate::storage::{Storage, StorageError};
 use crate::{Consistency, Read, ReadOutput, ReadValue, RecordView};
@@ -25,14 +25,18 @@ impl Client {
         {
             return Ok(output);
         }
-        let mut versions = Vec::new();
-        for mut shown in entries.into_values().filter(|entry| match (&evidence, &read.query) {
-            (Some(Evidence::Page { range, ids, .. }), _) => {
-                entry.key.collection == range.selector.collection() && ids.contains(&entry.key.id)
+        // A fetch may have replaced some of `entries` with newer states, which the app does not get.
+        let states = match (&read.query, &result, &evidence) {
+            (Query::Get { key }, QueryResult::Record(record), _) => vec![(key.clone(), record.clone())],
+            (_, QueryResult::Records(Page { items, .. }), Some(Evidence::Page { range, .. }))
+            | (_, QueryResult::Matches(Page { items, .. }, _), Some(Evidence::Page { range, .. })) => {
+                items.iter().map(|record| (range.selector.create_key(&record.id), Some(record.clone()))).collect()
             }
-            (_, Query::Get { key }) => entry.key == *key,
-            _ => evidence.is_none(),
-        }) {
+            _ => Vec::new(),
+        };
+        let mut versions = Vec::new();
+        for (key, record) in states {
+            let mut shown = CacheEntry::new(key, record.into(), snapshot);
             let cached = self.cache.load_entry(storage, &shown.key)?;
             shown.is_deleted = cached.is_deleted && shown.state == cached.state;
             versions.extend(shown.find_shown_version(&cached.marks));

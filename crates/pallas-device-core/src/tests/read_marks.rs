@@ -8,7 +8,7 @@ use pallas_wire::query::Query;
 use pallas_wire::write::Change;
 use serde_json::{Value, json};
 
-use super::fixture::{Fixture, create_change, create_key};
+use super::fixture::{COLLECTION, Fixture, convert_to_json, create_change, create_key};
 use super::subscriptions::subscribe_to_prefix;
 use crate::storage::Table;
 use crate::{Consistency, ReadValue};
@@ -164,4 +164,72 @@ fn a_put_conflicts_with_a_deletion_after_a_power_loss_has_undone_its_first_mark(
     fixture.server.save_change(create_change("a", Delete, Value::Null));
 
     assert_eq!(save_put(&mut fixture, "a"), Overwrote, "the put has undone the deletion without a conflict");
+}
+
+fn create_list_query() -> Query {
+    let (collection, prefix, order) = (COLLECTION.into(), "a".into(), Default::default());
+    Query::List { collection, prefix, after: None, limit: 9, order, as_of: None }
+}
+
+#[test]
+fn a_confirmed_page_marks_the_version_that_it_shows_and_not_one_that_it_has_fetched() {
+    for (operation, value) in [(Delete, Value::Null), (Patch, json!({"allergy": "nuts"}))] {
+        let mut fixture = create_site(2);
+        let read_id = fixture.start_read(create_list_query(), Consistency::Confirmed);
+        let delayed_replies = fixture.take_replies();
+        // A newer answer proves the page's state outdated without supplying one, so the page fetches the record.
+        fixture.server.save_change(create_change("a", operation, value));
+        let history = Query::History { key: create_key("a"), after: WritePosition(2), limit: 9 };
+        fixture.start_read(history, Consistency::Confirmed);
+        fixture.run_round_trip();
+        delayed_replies.into_iter().for_each(|reply| fixture.deliver_reply(reply));
+        assert_eq!(fixture.find_result(read_id), None, "the page has fetched no record");
+        fixture.exchange_messages();
+
+        let output = fixture.find_result(read_id).unwrap().unwrap();
+        fixture.client.record_read(&mut fixture.storage, &output.shown_versions).unwrap();
+
+        assert_eq!(convert_to_json(output), json!([["a", {"allergy": "penicillin"}]]));
+        assert_eq!(save_put(&mut fixture, "a"), Overwrote, "{operation:?}");
+    }
+}
+
+#[test]
+fn a_restart_does_not_restore_the_mark_of_a_deletion_that_a_later_read_has_outdated() {
+    let mut fixture = create_site(2);
+    fixture.read_record("a").unwrap();
+    fixture.server.save_change(create_change("a", Delete, Value::Null));
+    assert_eq!(fixture.read_record("a"), Ok(Value::Null));
+    fixture.server.save_change(create_change("a", Put, json!({})));
+    let read_id = fixture.start_read(Query::Get { key: create_key("a") }, Consistency::Available);
+    fixture.exchange_messages();
+    assert_eq!(fixture.find_result(read_id).unwrap().map(convert_to_json), Ok(json!({})));
+
+    // The marks of that answer are not stored, as in a full store.
+    fixture.restart();
+    fixture.server.save_change(create_change("a", Delete, Value::Null));
+
+    assert_eq!(save_put(&mut fixture, "a"), Overwrote);
+}
+
+#[test]
+fn a_restart_does_not_restore_a_higher_version_than_the_latest_read_has_shown() {
+    let mut fixture = create_site(2);
+    let read_id = fixture.start_read(create_list_query(), Consistency::Confirmed);
+    let delayed_replies = fixture.take_replies();
+    fixture.server.save_change(create_change("a", Patch, json!({"allergy": "nuts"})));
+    let newer_read_id = fixture.start_read(Query::Get { key: create_key("a") }, Consistency::Available);
+    fixture.run_round_trip();
+    let newer_output = fixture.find_result(newer_read_id).unwrap().unwrap();
+    fixture.client.record_read(&mut fixture.storage, &newer_output.shown_versions).unwrap();
+    fixture.client.events.clear();
+    delayed_replies.into_iter().for_each(|reply| fixture.deliver_reply(reply));
+    fixture.exchange_messages();
+    let page = fixture.find_result(read_id).unwrap().map(convert_to_json);
+    assert_eq!(page, Ok(json!([["a", {"allergy": "penicillin"}]])));
+
+    // The marks of that answer are not stored, as in a full store.
+    fixture.restart();
+
+    assert_eq!(save_put(&mut fixture, "a"), Overwrote);
 }
