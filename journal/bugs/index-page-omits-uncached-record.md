@@ -7,4 +7,4 @@ write could have moved it into the page, although without a copy it cannot tell 
 
 **Fix.** It also fetches a record of which it has no copy.
 
-**Test.** `the_seeds_of_former_wrong_answers_have_no_violation`: seeds 26606, 33087 and 36721 fail without the fix.
+**Test.** `a_page_fetches_an_uncached_record_whose_included_write_lacks_its_receipt`.

@@ -10,6 +10,7 @@ mod fixture;
 mod following;
 mod full_store;
 mod held_attachments;
+mod index_pages;
 mod packs;
 mod power_loss;
 mod provisional;

@@ -406,6 +406,25 @@ fn a_listed_creation_of_this_branch_stays_and_spares_no_other_record_of_its_stor
 }
 
 #[test]
+fn a_creation_after_the_erasure_of_this_branch_stays_although_it_lists_an_older_marker() {
+    let (mut log, mut branch, fork_position) = create_fork();
+    branch.erase_patient();
+    let marker = BranchPosition { branch: 0, position: branch.entries.get_erasures().find_last_position() };
+    branch.save_change("1", Put, "{}");
+    branch.erase_patient();
+    log.erase_patient();
+    let changes = vec![Change::new(create_key("1"), Put, r#"{"note":"new"}"#)];
+    let first = branch.clone().save_changes(changes.clone());
+    let creations = vec![InformedWrites { first, last_sequence: first.sequence, marker }];
+    log.append_writes(create_annotation_write(&InformedList { items: Vec::new(), creations }).as_slice());
+    log.save_write("ana", first, changes);
+
+    salvage_branch(&mut log, &branch, fork_position);
+
+    assert_eq!(log.read_value(create_key("1")), Some(r#"{"note":"new"}"#.into()));
+}
+
+#[test]
 fn a_write_after_an_informed_creation_stays_unless_it_has_overwritten_it() {
     for has_read_creation in [false, true] {
         let (mut log, mut branch, fork_position) = create_fork();

@@ -1,6 +1,7 @@
 //! Turns, bundles and the pace of requests (rule T6).
 
 use std::ops::Range;
+use std::time::Duration;
 
 use pallas_codec::entry::{Outcome, WriteId, WritePosition};
 use pallas_wire::acceptor_message::AcceptorRequest;
@@ -174,6 +175,37 @@ fn the_chunks_of_an_abandoned_bundle_are_sealed_although_the_next_bundle_lacks_s
 
     let sealed = cluster.get_value(0).archive.sealed;
     assert_eq!((sealed.batch.0, sealed.write.0), (list_batches(&cluster).len() as u64, 0));
+}
+
+#[test]
+fn no_seal_splits_a_bundle_whose_successor_lacks_space() {
+    let mut cluster = Cluster::start_site(12);
+    cluster.servers[0].machine.context.config.archive.bundle_raw_bytes = 64 << 10;
+    let backlog = create_backlog(&mut cluster, 0);
+    // These writes form two bundles.
+    send_turn(&mut cluster, 0, &backlog[..100]);
+    let is_last_chunk = |batch: &Batch| batch.chunk.as_ref().is_some_and(|chunk| chunk.is_last);
+    cluster.wait_until(|cluster| list_batches(cluster).iter().any(is_last_chunk));
+    let last_position = list_batches(&cluster).into_iter().find(is_last_chunk).unwrap().position;
+    assert!(last_position.0 > 1, "the bundle has only one chunk");
+
+    // The last chunk stays unsaved, while the next bundle is queued again before its first chunk.
+    cluster.delay_requests(move |_, request| {
+        matches!(request, AcceptorRequest::Append { fragments, .. }
+            if fragments.iter().any(|fragment| fragment.position == last_position))
+    });
+    let end_time = cluster.now + Duration::from_secs(10);
+    while cluster.now < end_time {
+        let report = HolderResponse::Capacity { free_bytes: 1 << 30, tail_free_bytes: 0, is_charging: false };
+        cluster.devices.iter_mut().for_each(|device| device.acceptor.send(DeviceBody::Holder(report.clone())));
+        cluster.run_step();
+        let context = &mut cluster.servers[0].machine.context;
+        context.archive.request_seal(context.now, &mut context.presence, &mut context.link);
+    }
+
+    assert!(cluster.has_delayed_request() && cluster.devices[0].receipts.is_empty());
+    assert_eq!(list_batches(&cluster).len() as u64, last_position.0, "the next bundle has started");
+    assert_eq!(cluster.get_value(0).archive.sealed.batch.0, 0);
 }
 
 #[test]
