@@ -175,3 +175,47 @@ reads have decoded half of its size, and the store switches after every 16 block
 
 **The allocator stays.** With mimalloc preloaded, in one run on that machine, the allocator's share fell from 17% to under 10%. The spare's peak was 2.14 GB against 2.07, and a device's process, which is the same program, took 61 MB.
 jemalloc was not run again, and neither ran on an idle machine.
+
+### The applying thread, and the order of turns
+
+Three instrumented drains of 210,000 to 320,000 writes ran side by side on a 32-core virtual machine whose host was overloaded: its processors waited longer than they ran. They reached only
+1,500 writes a second, and were stopped before their audits, so their times say nothing. Their queues do. These are the means of consecutive periods of 25 s in the run with the old order:
+
+| | 1 | 2 | 3 | 4 |
+|---|--:|--:|--:|--:|
+| Saved batches that wait to be applied, of at most 64 | 15 | 50 | 53 | 60 |
+| Share of the time in which backlogs wait for a seal | 0% | 0% | 7% | 27% |
+| Blocks that are prepared and wait for a turn | 12 | 15 | 14 | 12 |
+
+The spare used half of its cores, and the link 62% of its airtime. So neither the seals nor the devices' encoding held the drain back, as had been assumed, but the one thread that applies.
+
+A bundle's records are read ahead into the cache of states. Once that is full, it admits a new entry only to a small probationary part. A unit test shows that it loses most of 20,000 new
+entries, fewer than the waiting bundles have. The applying thread then decodes those records again. That this explains the whole queue is an inference; no profile confirmed it.
+
+| Change | Purpose |
+|---|---|
+| States that were read ahead stay in a map of their own until their writes are applied | Each record is decoded once, and not by the applying thread |
+| No bundle enters the log while two wait to be applied | A new write waited behind 64 batches, which is over 6 s |
+| Up to 128 writes beyond a device's credit go first, in ordinary batches, also while backlogs wait for a seal | 20 devices that had no backlog at the start had a p50 of 29 s and a p99 of 128 s. Their turns had the lowest weight |
+| Then a backlog with over a twelfth of all waiting writes, then those below 1,000 writes, shortest first | The weights ended at 3,200 writes, so the busiest device got no more turns than a hundred others. In the run of 262 s, the last tenth of the devices took 50 s |
+
+None of them has a time of its own. A window of 120 instead of 80 ms for a bundle's chunks changed nothing while the applying thread was the limit, and was not kept.
+
+### Other sites
+
+One run each, before those changes:
+
+| Case | Writes | Drain | Longest pause | Memory | Machine |
+|---|--:|--:|--:|--:|---|
+| A spare of two cores | 1.1 million | 241 s | 2.3 s | 1.96 GB | Idle, 8 cores |
+| Writes of about 200 bytes | 1.1 million | 126 s | 0.8 s | 1.94 GB | Idle, 8 cores |
+| Caps of 12 and 24 MB, 1 GB of history | 320,000 | 195 s | | 1.5 GB | Overloaded |
+
+### What stands in the way of the other targets
+
+- **The reference's 12 s.** In three runs of 15.0 to 15.5 s, the first 2 s are reserved for each device's first write and for reads. The link is then 86 to 87% busy, and the spare uses half of its cores. It carries
+  35 MB, which is 5.6 s of airtime; the rest is the channel accesses of live requests. A turn of about 75 writes takes 400 B for each. Blocks for such turns would save about 6 MB, or 1.3 s, and the
+  turns' spacing needs 2 s to reach the link's rate.
+- **The 30 s of `adverse.toml`.** In the runs of 41 and 46 s the link is 92 to 97% busy. The live load alone takes 75% of it there.
+- **A second death.** It was ready after 31.1 s, against 24.2 s. The tail and the drain's seals add 16% to the pull, and the first saves and reads take 4.8 instead of 2.1 s, with the spare at 62% of its cores.
+  The bytes alone nearly use up the allowance of 20%.

@@ -106,3 +106,27 @@ first step had not been committed after 17 minutes, and 32 segments had collecte
 - A restart between the first and the last step builds the segment's indexes again, and searches wait for that.
 - An erasure in the segment first finishes the merge. Checking each dictionary instead would read the whole segment in every step.
 - Each step waits until it is as durable as what it replaces. On a small site that can take a shift each time.
+
+## A merge on a busy link
+
+In the run above, the link gave maintenance its fourteenth all the time, about 450 MB in the 16 minutes after the build. The step needed 256 MB. The log does not show who took the rest.
+By count, seals took about 100 MB, and the budget of repair allows 170 MB. Reading the code showed three faults, and a test on the link's model reproduces each:
+
+| Fault | Now |
+|---|---|
+| Every fragment of a repair preceded those of a merge. A repair may use 216 s of saved airtime, which is 50 minutes at the peak load | A repair gets two bytes for each byte of a merge |
+| Among the flows of maintenance, the first to poll got every turn. That was a drill, so a merge or a manifest waited for its end | The flows share the airtime equally |
+| Only one merge ran at a time, so a segment collected with each seal | Once a merge is still being placed after a seal interval, newer segments are merged beside it |
+
+A merge never delayed a repair, because scans do not wait for it. It still delays narrowing, deletions and an erasure by one step.
+
+- **Smaller steps** were not built. The first has the whole dictionary, which is 139 MB at 60 GB.
+- **A larger share** for a slow merge was not built, because no idle machine was there to measure its cost to the p99. By count, a step of 64 MB takes 12 minutes at the peak
+  load, and up to three times as long beside a repair.
+
+## Tiny seals
+
+Below the lowest tier, every third seal merged all segments again. A quiet site therefore placed up to 1 MiB for three writes. With 200 enrolled and revoked phones, a write with its seal and
+that merge cost seven voters 49 kB, against 34 kB with 20 phones, and 17 kB without a merge. The first guess, that only the timing of the merges differed, was wrong.
+
+A segment of 16 KiB now stays until the newer ones have an eighth of its size. For 5,000 seals of 200 bytes, merges read 20 instead of 833 times the data, with at most 5 segments instead of 3.

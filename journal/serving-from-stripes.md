@@ -94,7 +94,7 @@ versions running on one machine at the same time, ready went from 76.9 to 77.5 s
 ## Processor time of a large rebuild
 
 A spare of four cores used 916 core-s for 100 GB, against 90 for 20 GB. The likely cause is that ingest decodes whole blocks on any idle core, for as long as the pull
-lasts. Nothing was changed. `measure_store rebuild` of 8 GB with three indexes, one run each:
+lasts. Ingest no longer does that. `measure_store rebuild` of 8 GB with three indexes, one run each:
 
 | Cores | Ingest | Core-s for each GB | Transfer of its 141 MB at 5.2 MB/s |
 |---|--:|--:|--:|
@@ -102,3 +102,9 @@ lasts. Nothing was changed. `measure_store rebuild` of 8 GB with three indexes, 
 | 2 | 7.0 s | 1.5 | 27 s |
 
 At that rate 100 GB need 100 core-s of ingest during a pull of 345 s. This was not measured above 8 GB. From 33 million entries a segment has no timeline table, which may change the cost.
+
+At 60 GB, ingest took 70 core-s for a transfer of 163 s ([merge-policy.md](merge-policy.md#at-60-gb)), so two cores keep up with 50 Mbit/s.
+
+**They do not keep up with 300 Mbit/s.** On a shared machine, a spare of two cores pulled the 89 MB of a 5 GB history in 7.5 s, with the link 47% busy, and took 12 core-s. Ingest had 62% of them, QUIC 13%, the state machine 9%,
+index terms 6%, and erasure coding and the tail 4% each. No function had over 10%. The largest are those that decode the newest 3% of the history in full. Leaving those blocks compact would move that work into the drain,
+whose writes touch mostly their records.
