@@ -203,12 +203,13 @@ None of them has a time of its own. A window of 120 instead of 80 ms for a bundl
 
 ### Other sites
 
-One run each, before those changes:
+One run each, without a violation, and before those changes unless noted:
 
 | Case | Writes | Drain | Longest pause | Memory | Machine |
 |---|--:|--:|--:|--:|---|
 | A spare of two cores | 1.1 million | 241 s | 2.3 s | 1.96 GB | Idle, 8 cores |
 | Writes of about 200 bytes | 1.1 million | 126 s | 0.8 s | 1.94 GB | Idle, 8 cores |
+| `counters.toml --scale 0.05`, after those changes | 93,000 | 52 s | | 0.46 GB | Overloaded |
 | Caps of 12 and 24 MB, 1 GB of history | 320,000 | 195 s | | 1.5 GB | Overloaded |
 
 ### What stands in the way of the other targets

@@ -60,4 +60,3 @@ A hold is CPU time. The report has 40 groups and one sum over all records, and t
 - The server reads every record of the range each time. Totals for each block would need to know which of its records later layers have replaced.
 - A page evaluates, in one transaction, each pending edit of an indexed field that may lie in its first field's range.
 - The first load of the 2 million records took about 12 minutes, because each of its pages searches all packs.
-- Accepting a batch of 10,000 changes of scattered subscribed records holds the thread for 0.4 to 2.5 s: it decodes a pack for each read version.

@@ -58,19 +58,34 @@ Each change affects its own rows:
 
 A list of 5 records behind 100,000 deleted ones took 460 ms of the server's CPU time. The first after a start still takes 340 to 400 ms,
 and each later one 0.5 to 2 ms, as behind 10,000. Two of about twenty runs measured 5.4 ms. Both
-fell into the merges that start 30 s into an epoch, whose 0.5 to 0.9 cores count toward the same process. A new site follows no outage, so it now merges from its start.
+fell into the merges that start 30 s into an epoch, whose 0.5 to 0.9 cores count toward the same process.
 
 ## Traffic of a quiet site
 
 A write with its seal took 17 kB on 7 voters, but two of three samples of 5 s had 105 kB. The server probed each ensemble member with 12 kB every 10 s, even without any request. The
-one sample without probes sometimes had a merge of 21 kB, which looked like growth with the number of revoked devices. Below 2 requests a second, a fast member is now probed every 5 minutes.
+one sample without probes sometimes had a merge of 21 kB, which [grew with the site's data](merge-policy.md#tiny-seals). Below 2 requests a second, a fast member is now probed every 5 minutes.
+
+## Accepting a large write
+
+A write needs the read version of each record, its attachments if it deletes it, and its value if a schema checks an edit. That can be one pack for each change. These lookups now run in slices before the write
+enters the outbox, and the values are parsed and hashed on the caller's thread. They start again after an erasure, a forced recovery or a new schema. A record that the device has written meanwhile is looked up again.
+
+`experiments/device-costs/reports.py` with 200,000 subscribed records, both builds at once, one run each on an overloaded machine. The longest hold, in ms of CPU time:
+
+| Write | Before | Now |
+|---|--:|--:|
+| 10,000 patches | 116 | 20 |
+| 10,000 puts over them | 262 | 36 |
+| The same under a schema | 269 | 44 |
+| 1,000 patches under a schema | 72 | 11 |
+
+The total time of the puts rose from 1.0 and 1.6 s to 3.9 and 4.6 s there, because each slice waits for a core twice. A cache of the decoded records was not built: it would hold up to 10,000 values, and leave the schema's check in one piece.
 
 ## What remains
 
-- These finish the scan in one transaction if they need it: a deletion or a page of a first load in the first second after a start,
-  the first deletion on a device without subscriptions. So does a forced recovery's clearing of the cache.
+- These finish the scan in one transaction if they need it: a page of a first load in the first second after a start. So do a forced recovery's clearing of the cache,
+  a change of the device's role, a salvaged marker that names versions, and a subscription that takes the slot of one whose records are not yet released.
 - An index page evaluates every record with a pending increment of its field. Within an index subscription, it also evaluates each that
   a pending patch moves into that subscription.
-- A batch decodes each pack once that has a record which the app has read, or one with `if_version`. That is about 0.15 ms a pack, so a batch across over 600 packs still exceeds the target.
 - The first page over many batches decodes each once, at about 6 ms for 10,000 changes. Outbox rows for single changes would end that.
 - [compressed-cache.md](compressed-cache.md) has since made the first search after a start, and the removal of a subscription, quick.
