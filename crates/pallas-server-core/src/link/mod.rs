@@ -165,9 +165,10 @@ impl Link {
         scheduler.set_hidden_stations(self.contention.has_hidden_stations(now));
         let is_paced =
             scheduler.get_cells().iter_cells().any(|cell| self.contention.get_pace(now, cell) > MAX_SPARE_PACE);
+        let max_queue_delay = MAX_SPARE_QUEUE_DELAY + scheduler.shares.get_extra_queue_delay(now);
         scheduler
             .shares
-            .record_congestion(now, load.queue_delay > MAX_SPARE_QUEUE_DELAY || is_paced || load.is_downlink_full);
+            .record_congestion(now, load.queue_delay > max_queue_delay || is_paced || load.is_downlink_full);
         scheduler.has_slow_devices = self.costs.has_slow_reports();
         scheduler.shares.has_scarce_slots = scheduler.get_service_frame().is_some() && scheduler.has_slow_devices;
     }

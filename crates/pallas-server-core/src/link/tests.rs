@@ -62,6 +62,12 @@ fn no_class_starves_beside_all_others() {
 }
 
 #[test]
+fn the_queue_of_one_turn_does_not_slow_a_snapshot_in_a_cell_without_requests() {
+    let shares = measure_shares(&[Class::Subscription], MAX_SPARE_QUEUE_DELAY * 3 / 2);
+    assert!(shares[0] > 0.85, "{shares:?}");
+}
+
+#[test]
 fn queued_requests_leave_attachments_their_minimum_share() {
     let shares = measure_shares(&[Class::Attachment], 2 * MAX_SPARE_QUEUE_DELAY);
     assert!((0.07..0.1).contains(&shares[0]), "{shares:?}");

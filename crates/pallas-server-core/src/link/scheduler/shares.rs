@@ -28,6 +28,15 @@ const REQUEST_AIRTIME: Duration = Duration::from_millis(1);
 /// Several cells or a faster link carry more requests than that airtime predicts.
 const MIN_SPARE_LIMIT: f64 = 0.3;
 
+/// One turn and one round already queue for as long as requests may. That limit therefore grows by up to this much, as the
+/// requests a second of a cell fall from the second value to 0.
+const OWN_TURN_DELAY: Duration = Duration::from_millis(20);
+const BUSY_REQUEST_RATE: f64 = 500.0;
+/// While the subscribers of a site catch up after a rebuild, it grows by this much. Devices then combine their requests,
+/// which divides their airtime by the second value. The spare share also grows that many times as fast.
+const CATCH_UP_DELAY: Duration = Duration::from_millis(50);
+const CATCH_UP_FACTOR: f64 = 2.0;
+
 /// The windows of frames and their guards take the rest.
 const FRAME_SPARE_FACTOR: f64 = 0.35;
 /// The guard of a turn's slot, and its packets in a window.
@@ -62,6 +71,8 @@ pub struct ClassShares {
     /// From when those classes together are below the spare share.
     spare_time: Instant,
     maintenance_time: Instant,
+    /// Until then, the subscribers catch up after a rebuild.
+    pub catch_up_end: Instant,
 }
 
 impl ClassShares {
@@ -80,10 +91,18 @@ impl ClassShares {
         self.request_rate.get_per_second(now) / f64::from(1 + self.extra_cell_count)
     }
 
+    /// Returns how much longer than usual requests may queue before the classes below backlogs yield to them.
+    pub fn get_extra_queue_delay(&self, now: Instant) -> Duration {
+        let idle_share = (1.0 - self.get_cell_request_rate(now) / BUSY_REQUEST_RATE).max(0.0);
+        if now < self.catch_up_end { CATCH_UP_DELAY } else { OWN_TURN_DELAY.mul_f64(idle_share) }
+    }
+
     fn get_spare_share(&self, now: Instant) -> f64 {
-        let limit = (1.0 - self.get_cell_request_rate(now) * REQUEST_AIRTIME.as_secs_f64()).max(MIN_SPARE_LIMIT);
+        let factor = if now < self.catch_up_end { CATCH_UP_FACTOR } else { 1.0 };
+        let limit =
+            (1.0 - self.get_cell_request_rate(now) * REQUEST_AIRTIME.as_secs_f64() / factor).max(MIN_SPARE_LIMIT);
         let limit = if self.has_scarce_slots { limit * FRAME_SPARE_FACTOR } else { limit };
-        let growth = SPARE_GROWTH_PER_SECOND * (now - self.updated_at).as_secs_f64();
+        let growth = factor * SPARE_GROWTH_PER_SECOND * (now - self.updated_at).as_secs_f64();
         (1.0 - self.yielded_share + growth).clamp(MIN_SPARE_SHARE, limit)
     }
 

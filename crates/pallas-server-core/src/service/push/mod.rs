@@ -40,6 +40,12 @@ const RECEIPT_TIMEOUT: Duration = Duration::from_millis(200);
 /// The limit on the frames in flight, for each cell. A queue delays their receipts, and so slows them within a round trip,
 /// long before the link's shares react. A receipt also waits for the device's storage, so less would leave the link idle.
 const MAX_UNANSWERED_AIRTIME: Duration = Duration::from_millis(40);
+/// For this long after the start of service, overdue frames get the second limit, and let requests queue for longer. The
+/// backlogs delay writes then anyway. journal/push.md has the trade-off.
+const CATCH_UP_PERIOD: Duration = Duration::from_secs(60);
+const MAX_CATCH_UP_AIRTIME: Duration = Duration::from_millis(120);
+/// A frame is overdue after this long in the queue. The link returns to its usual limits as long after the last.
+const OVERDUE_DELAY: Duration = Duration::from_secs(1);
 const MAX_TASKS_PER_JOB: usize = 32;
 const MIN_JOB_INTERVAL: Duration = Duration::from_millis(2);
 
@@ -69,6 +75,7 @@ pub(crate) struct Push {
     has_running_job: bool,
     saved_position: WritePosition,
     last_job_time: Instant,
+    service_start: Option<Instant>,
     unanswered_airtime: Duration,
     pub next_deadline: Option<Instant>,
 }
@@ -130,10 +137,18 @@ impl Push {
                 self.advance_due_time(connection, earliest_time.max(now));
             }
         }
+        let (has_hidden_stations, scheduler) = (context.link.has_hidden_stations(now), &mut context.link.scheduler);
+        if now - *self.service_start.get_or_insert(now) < CATCH_UP_PERIOD
+            && self.queue.first().is_some_and(|&(due_time, _)| now - due_time > OVERDUE_DELAY)
+            && !has_hidden_stations
+        {
+            scheduler.shares.catch_up_end = now + OVERDUE_DELAY;
+        }
+        let max_airtime =
+            if now < scheduler.shares.catch_up_end { MAX_CATCH_UP_AIRTIME } else { MAX_UNANSWERED_AIRTIME };
         let can_start = notice.state == SiteState::Serving
             && !self.has_running_job
-            && self.unanswered_airtime
-                < MAX_UNANSWERED_AIRTIME * context.link.scheduler.get_cells().count_cells().max(1) as u32;
+            && self.unanswered_airtime < max_airtime * scheduler.get_cells().count_cells().max(1) as u32;
         let first_key = self.queue.first().filter(|_| can_start);
         self.next_deadline = first_key.map(|&(due_time, _)| due_time.max(self.last_job_time + MIN_JOB_INTERVAL));
         if self.next_deadline.is_some_and(|deadline| deadline <= now) {
