@@ -13,6 +13,8 @@ const NO_QUORUM_DELAY: Duration = Duration::from_secs(20);
 const BLOCKED_RESTORE_DELAY: Duration = Duration::from_secs(150);
 /// Covers a handshake and an election.
 const DIAL_PAUSE: Duration = Duration::from_secs(20);
+/// A pause begins with a *flush* of this length, which copies the earlier writes. They would otherwise wait for the rebuild.
+const FLUSH_DURATION: Duration = Duration::from_millis(1_200);
 /// Beacons are unauthenticated, so pauses have a budget. It covers the handshakes of a large site on a poor link, and is
 /// refilled in this multiple of the time that they have taken.
 const PAUSE_BUDGET: Duration = Duration::from_secs(150);
@@ -36,6 +38,8 @@ pub struct Activity {
     /// When the budget for pauses will be full again.
     refill_time: Instant,
     pause_end: Instant,
+    /// The end of the flush with which the last pause has begun, and the outbox index of the first write that it omits.
+    flush: (Instant, u64),
     /// From when a round in the background exchanges copies with all peers.
     exchange_time: Instant,
 }
@@ -48,6 +52,18 @@ impl Activity {
         if refill_time - now <= PAUSE_BUDGET * REFILL_MULTIPLE {
             (self.pause_end, self.refill_time) = (now + DIAL_PAUSE, refill_time);
         }
+    }
+
+    /// Called before [`Self::record_dial`] if the device talks to its peers. `end_index` is the end of its outbox.
+    pub fn start_flush(&mut self, now: Instant, end_index: u64) {
+        if self.pause_end <= now {
+            self.flush = (now + FLUSH_DURATION, end_index);
+        }
+    }
+
+    /// Returns the fields of [`Self::flush`] while that lasts.
+    pub fn find_flush(&self, now: Instant) -> Option<(Instant, u64)> {
+        (now < self.flush.0 && now < self.pause_end).then_some(self.flush)
     }
 
     /// Has a device without a server search for one first, as after its start.

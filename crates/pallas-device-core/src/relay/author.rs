@@ -89,6 +89,8 @@ pub struct Author {
     pacers: [Pacer; 3],
     /// The outbox indexes of the uploads of which the store no longer has every chunk.
     uncopyable_indexes: BTreeSet<u64>,
+    /// If set, only the required copies of the writes below this outbox index are sent.
+    pub flush_end_index: Option<u64>,
     rng: ChaCha20Rng,
 }
 
@@ -110,6 +112,7 @@ impl Author {
             carriers: BTreeMap::new(),
             pacers: Default::default(),
             uncopyable_indexes: BTreeSet::new(),
+            flush_end_index: None,
             rng,
         })
     }
@@ -284,7 +287,7 @@ impl Author {
         let outbox = client.get_outbox();
         let available =
             self.carriers.iter().filter(|(_, carrier)| carrier.retry_times[CopyKind::Upload as usize] <= now);
-        available.clone().next()?;
+        available.clone().next().filter(|_| self.flush_end_index.is_none())?;
         let (&connection, carrier, copy) = self.iter_uncopied_uploads(peers, client).find_map(|(copy, keys)| {
             // One carrier completes its copy before the next begins. The uploads spread over those with the fewest.
             let lacking = available.clone().filter(|(_, carrier)| {
@@ -323,6 +326,9 @@ impl Author {
             if carrier.request.is_none() && (!is_optional || peers.is_team() && carrier.retry_times[1] <= now) {
                 targets.push((connection, held_end, if is_optional { CopyKind::Optional } else { CopyKind::Required }));
             }
+        }
+        if let Some(end_index) = self.flush_end_index {
+            targets.retain(|&(_, start_index, kind)| kind == CopyKind::Required && start_index < end_index);
         }
         targets
     }

@@ -160,7 +160,12 @@ impl Device {
             PeerInput::Message { connection, message } => relay.peers.handle_message(storage, connection, message)?,
             PeerInput::Disconnected { connection } => relay.peers.remove_connection(connection),
             PeerInput::NeighborsCounted(count) => relay.peers.heard_count = count,
-            PeerInput::ServerDialed => relay.activity.record_dial(now),
+            PeerInput::ServerDialed => {
+                if relay.is_active {
+                    relay.activity.start_flush(now, self.client.get_outbox().indexes().end);
+                }
+                relay.activity.record_dial(now);
+            }
             PeerInput::NetworkClosed => {
                 relay.activity.restart_search(now, relay.is_active);
                 relay.peers.remove_all_connections();
@@ -195,7 +200,9 @@ impl Device {
         }
         let start_time = relay.activity.find_start_time(now, status.site_state);
         let start_time = start_time.filter(|_| relay.peers.find_proof().is_some() && !status.is_revoked);
-        relay.is_active = start_time.is_some_and(|time| time <= now);
+        let flush = relay.activity.find_flush(now).filter(|_| relay.is_active);
+        relay.is_active = start_time.is_some_and(|time| time <= now || flush.is_some());
+        relay.author.flush_end_index = flush.map(|(_, end_index)| end_index);
         if !relay.is_active {
             relay.peers.remove_all_connections();
         }
@@ -205,6 +212,7 @@ impl Device {
         let create_member_key_proof = || acceptor.create_member_key_proof().map(|proof| *proof);
         let mut deadlines = vec![
             start_time.filter(|&time| time > now),
+            flush.map(|(end_time, _)| end_time),
             author.send_due_copies(now, storage, peers, client, create_member_key_proof)?,
             forwarding.send_due_messages(now, storage, peers, copies)?,
         ];
@@ -228,6 +236,7 @@ impl Device {
         deadlines.push((copies.delete_due_copies(storage)? || !peers.events.is_empty()).then_some(now));
         let mode = match author.count_lacking_carriers(now, peers, client) {
             _ if !relay.is_active => PeerMode::Inactive,
+            _ if flush.is_some() => PeerMode::Passive,
             Some(1..) => PeerMode::NeedsCarriers,
             None if acceptor.is_in_background && !relay.activity.is_exchange_due(now) => PeerMode::Passive,
             _ => PeerMode::Active,

@@ -222,16 +222,20 @@ fn a_carrier_that_deletes_copies_for_space_tells_their_author() {
 }
 
 #[test]
-fn a_dial_of_a_server_ends_all_traffic_at_once() {
+fn a_dial_of_a_server_ends_all_traffic_after_the_copies_of_the_earlier_writes() {
     let mut team = Team::start(2);
     team.connect_phones(0, 1);
     team.run_for_seconds(1);
-    team.messages.clear();
-    team.phones[0].put_random_record(100);
+    let earlier_id = team.phones[0].put_random_record(100);
 
+    team.pass_input(0, PeerInput::ServerDialed);
+    team.run_for_seconds(1);
+    team.messages.clear();
+    let later_id = team.phones[0].put_random_record(100);
     team.pass_input(0, PeerInput::ServerDialed);
     team.run_for_seconds(19);
 
+    assert_eq!([earlier_id, later_id].map(|id| team.phones[0].device.count_copies(id)), [1, 0]);
     assert!(team.messages.is_empty() && !team.phones[0].device.is_relay_active());
     team.run_for_seconds(2);
     assert!(team.phones[0].device.is_relay_active());
