@@ -19,7 +19,7 @@ because subscriptions polled as ordinary reads. One run each, on a shared machin
 - A class yields to the higher ones that wait, down to its minimum share: 10% for succession, reads and backlogs, 8% for subscriptions and
   attachments, and 5% for maintenance. An outranked turn does not wait for an idle link, which it would never find.
 - Requests and rounds take no turns. The classes below backlogs therefore share a *spare share*, which grows by 25% of the link a second, and falls
-  by a factor of e in 150 ms while packets queue for over 30 ms. In [frames](link-slots.md) it limits every class.
+  by a factor of e in 150 ms while packets queue for over 30 ms, or up to 50 ms in a [quiet cell](snapshots.md#a-single-load). In [frames](link-slots.md) it limits every class.
 - The minimum shares replace the one turn a second of a standing queue. A backlog's turn is often 3 ms long, so that had been a share of 0.3%.
 - Maintenance never takes more than a quarter of an idle link. A seal that has taken 8 s inherits the class of subscriptions.
 
@@ -34,4 +34,3 @@ because subscriptions polled as ordinary reads. One run each, on a shared machin
 ## Limits
 
 The shares are those of all cells together, and the spare share follows the queue of the site. Polls of devices of 0.4 still count as reads.
-A lone first load got only about 20% of an almost idle cell, probably because its own turns cause the queue of 30 ms.

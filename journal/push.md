@@ -107,6 +107,22 @@ After its rebuild, the drain alone took 17 to 49 s, in which frames have their m
 stalled, the link was 81 to 89% busy throughout, and carried 242 MB down. The missed changes are about 35 MB of that, beside reads, the backlog's seals and its photos.
 At scale 0.01, 80 ms in flight and a queue of 55 ms shortened the time from 75 to 58 s, and raised the p99 from 788 to 959 ms.
 
+### Catching up after a rebuild
+
+The link is 90 to 100% busy until the subscribers are current, and requests take half of it with a sixth of its bytes. Only a longer queue frees airtime, because devices then combine their requests.
+These runs change the limits only while frames are overdue. One run each on 8 idle cores, at `--scale 0.05`:
+
+| Queue | In flight | Airtime counted for a request | `apps.toml`: ready until current | 150 subscribers: saved p99 | Their lag p50, p99 |
+|---|---|---|--:|--:|--:|
+| 30 ms | 40 ms | 1 ms | 37 s | 398 ms | 5.8, 13.6 s |
+| 50 ms | 80 ms | 0.8 ms | 38 s | 771 ms | 2.9, 9.9 s |
+| 80 ms | 120 ms | 0.5 ms, and the share grows twice as fast | 26 s | | |
+
+The last row applies in the first minute of service, unless stations are hidden. In that time the median write took 0.6 to 1.1 s instead of 0.3 s, and the p99 is that of the drain either way.
+Later the first row applies, because the second misses 700 ms without reaching 5 s.
+
+A slow seal competes with frames in their class, and was the first suspect. Ranking it below them changed neither the lag nor the end of the run. All runs of the table but the first of `apps.toml` had that change, which was not kept.
+
 ## Broadcast
 
 Calculated, not built. The lab's cell broadcasts at 6 Mbit/s, and many access points at 1. A shared frame has no history of

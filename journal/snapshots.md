@@ -84,7 +84,9 @@ A round that follows a part waits for it and for its own fragments, which exceed
 | 50 ms | 4.4 | 7.2 |
 | 80 ms | 6.1 | 6.5 |
 
-The runs scatter by over a second, and none meets 5 s on both seeds. Parts of 8 ms were slower. The next step is to encode the first pages during the measurement, which would save up to 0.9 s.
+The runs scatter by over a second. Parts of 8 ms were slower. The limit now rises to 50 ms as a cell's requests fall from 500 a second to 0, and is 46 ms here.
+On 8 idle cores, one seed took 7.5 s at 30 ms, 6.0 s at 50 ms and 5.7 s at 80 ms, beside other labs. Two further seeds took 4.8 and 4.6 s with the new limit, and the 300 loads 190 s instead of 198 s.
+The next step is to encode the first pages during the measurement, which would save up to 0.9 s.
 
 ## What remains
 
