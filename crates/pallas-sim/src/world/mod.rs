@@ -44,12 +44,14 @@ const MAX_STEP_COUNT: u64 = 2_000_000;
 pub(crate) struct Credential {
     pub signing_key: SigningKey,
     pub peer: Peer,
+    /// The key of the first credential that was replaced, which a device's data directory keeps.
+    pub original_key: Option<SigningKey>,
 }
 
 impl Credential {
     fn generate(rng: &mut impl Rng, name: String, role: Role) -> Self {
         let signing_key = SigningKey::from_seed(&rng.random());
-        Self { peer: Peer::new(signing_key.public_key(), name, role), signing_key }
+        Self { peer: Peer::new(signing_key.public_key(), name, role), signing_key, original_key: None }
     }
 }
 

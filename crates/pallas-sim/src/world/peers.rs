@@ -115,8 +115,12 @@ impl World {
         self.environment.print_trace(format_args!("d{index} gets a new credential"));
         self.environment.record_situation(Situation::CredentialRenewed);
         self.crash_device(index, Some(Duration::ZERO));
-        self.devices[index].credential =
-            Credential::generate(&mut self.environment.rng, format!("d{index}"), Role::Device);
+        let (renewed, credential) = (
+            Credential::generate(&mut self.environment.rng, format!("d{index}"), Role::Device),
+            &mut self.devices[index].credential,
+        );
+        let original_key = credential.original_key.take().unwrap_or_else(|| credential.signing_key.clone());
+        *credential = Credential { original_key: Some(original_key), ..renewed };
     }
 
     fn open_peer_connection(&mut self, devices: [usize; 2]) {

@@ -147,7 +147,7 @@ impl World {
         let (node, environment) = (&mut self.devices[index], &mut self.environment);
         let config = AcceptorConfig {
             signing_key: node.credential.signing_key.clone(),
-            previous_signing_key: None,
+            previous_signing_key: node.credential.original_key.clone(),
             site: self.site.clone(),
         };
         let rng = &mut environment.rng;
