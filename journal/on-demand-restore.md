@@ -71,13 +71,6 @@ was ready 24 s after they began to return, and the checker found no wrong answer
 Of 600 seeds with `--on-demand`, 278 delayed a write for its records, and none failed. No seed gives up a range, so only the archive's tests cover that.
 A later search for the last schema change once pulled every block before service. Nothing failed, so a test now requires those states.
 
-Two seeds with `--on-demand --erasures --rekeys`, of 800, are not explained. Neither involves a remote block.
-
-| Seed | Failure |
-|---|---|
-| 21326, at commit db138b06 | After a device's space has shrunk, the rekey of one segment never ends |
-| 21339, in an earlier build; it passes at db138b06 | The server verified an attachment in place on five holders, one of them a clone and one with a lost file. The checker counted fewer |
-
 ## Limits
 
 - A query has no budget of cold bytes. A large subscription or total fetches all its sections, at the urgency of a backlog or a read.

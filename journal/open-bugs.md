@@ -34,8 +34,6 @@ these by reading or saw them once, and none has a test.
 - With `--probe` and no beacons, idle phones that are not voters find a spare after 20 to 25 s, where those of 0.4.0 took under 5 s. Fewer packets from idle devices are the likely cause.
 - A site that has grown from 7 to 30 devices of 8 MB holds 291 attachments of 100 kB, just under three quarters of a new one. It held 297 before the changes to packs and small stores.
 - A drill passes on a deposed server with nothing sealed. A former primary's export may include discarded batches.
-- In 4 of 300 simulator seeds with `--uploads --erasures --floods`, `ErasedForGood` reported that a salvaged marker erased a later upload or rejected edit. A changed schedule lost those seeds, and about 1,500 others show none. In the two traces that were read again, the operator ordered a second erasure during the flood, no server served it, and the author wrote afterwards, before it could know of it. Rule E4 erases such a write, as `a_salvaged_erasure_covers_the_writes_of_an_outbox_that_knew_only_of_an_earlier_marker` requires. The check is the suspect: `has_missed_marker` accepts that outcome only for a marker that was served. It is unchanged, because no seed can test a correction. The words "neither of an erasure" in rule E7 do not make this case clear.
-- Two simulator seeds with `--on-demand --erasures --rekeys` are [not explained](on-demand-restore.md#simulation): a rekey that never ends, and an attachment whose verified margin the checker disputes.
 - After many revocations, a write and its seal cost seven voters 43 kB instead of 18 kB in one of three runs, on a loaded machine.
 
 No fix was tried for these known issues:
@@ -51,4 +49,5 @@ Gaps in the checks: only a simulated test bounds the bytes that an old disk down
 - In `history-check --seed 9305 --devices 9 --seconds 90`, one device needed 101 s for a chunk of an attachment and 10 s for the next, on a healed and nearly idle site, and 135 writes waited behind them. After its restart, the rest took 7 s. It had been lossy and suspended, and the server had earlier detected hidden stations, so its link cost or pace is the suspect. One of 13 seeds; not repeated.
 - In one simulator seed with a flood, erasures and a rekey, a purge logged an edit again as a conflict under a derived id, and the checker reported it as not issued. `register_repeated_change` found no original. A changed schedule lost the seed, so it is unknown which of the two is wrong.
 - `fleet status` does not notice a rekey that headquarters has signed and the site has not applied, unless the site knows the revoked server.
-- The simulator's stall check counts a new fragment of content as progress for every connection with a bulk write, not only for the one whose write names that content.
+- Content whose write was not logged is deleted only after a publication. If a shrunken cap leaves it filling one of just five usable devices, no publication fits, and writes wait until a device returns or space is added. The status reports the shortage. One of 30,000 simulator seeds (642242530, rule B4, on the day of 0.5.0).
+- A survey's deletion of an erased descriptor can turn a later background upload of that name into a listed conflict.

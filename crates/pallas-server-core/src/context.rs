@@ -55,8 +55,8 @@ pub(crate) struct Session {
     pub faulty_servers: Vec<(Arc<str>, Arc<str>)>,
     /// The fault of this server that the device was last told of.
     pub reported_fault: Option<Arc<str>>,
-    /// The number of reports that the device has sent on this connection.
-    pub report_count: u64,
+    /// The highest round of a probe that the device has answered on this connection.
+    pub max_answered_round: u64,
     /// The number of requests for the device's value that have timed out on this connection.
     pub value_timeout_count: u64,
     /// Whether the device was told to release a member key that it shares with another device.
@@ -80,7 +80,7 @@ impl Session {
             incompatible_servers: Vec::new(),
             faulty_servers: Vec::new(),
             reported_fault: None,
-            report_count: 0,
+            max_answered_round: 0,
             value_timeout_count: 0,
             is_key_release_requested: false,
             retained_value: None,

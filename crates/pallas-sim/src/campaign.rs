@@ -77,7 +77,8 @@ pub(crate) fn run_world(
 ) -> Report {
     CURRENT_SEED.set(seed);
     set_mutation(if let Some(Bug::Protocol(mutation)) = options.bug { Some(mutation) } else { None });
-    let mut world = World::new(seed, options);
+    let has_relay = options.has_relay || options.bug.is_some_and(Bug::needs_relay);
+    let mut world = World::new(seed, Options { has_relay, ..options });
     let result = catch_unwind(AssertUnwindSafe(|| scenario(&mut world))).unwrap_or_else(|payload| {
         let message = payload.downcast_ref::<String>().map(String::as_str).or(payload.downcast_ref::<&str>().copied());
         Err(Violation {

@@ -56,7 +56,7 @@ impl Phase {
                 Work::BuildSegment { positions, .. } if *positions.end() > committed?.archive.sealed.write => {
                     Self::SealBuild
                 }
-                Work::BuildSegment { .. } | Work::ReencryptSegment(_) => Self::MergeBuild,
+                Work::BuildSegment { .. } | Work::MergeKeyRange { .. } | Work::ReencryptSegment(_) => Self::MergeBuild,
                 Work::BuildContent { .. } => Self::ContentBuild,
                 Work::ReadContent(_) => Self::ContentRead,
                 Work::BuildMetadata(_) => Self::ManifestBuild,

@@ -53,6 +53,11 @@ impl Bug {
     pub fn list_all() -> Vec<Self> {
         Mutation::VARIANTS.iter().copied().map(Self::Protocol).chain([Self::ReplyBeforeFsync]).collect()
     }
+
+    /// Returns whether only a run with [`Options::has_relay`] reaches the bug.
+    pub fn needs_relay(self) -> bool {
+        self == Self::Protocol(Mutation::ReleaseUnsealedCopy)
+    }
 }
 
 impl std::fmt::Display for Bug {
@@ -200,6 +205,10 @@ impl Settings {
         };
         if seed % 4 < 2 {
             settings.archive.max_rekey_step_bytes = 2_000;
+        }
+        // Merges then proceed by key range, from format level 5.
+        if seed % 11 < 3 {
+            settings.archive.merge_step_bytes = 1_000;
         }
         if options.is_upload_forced || options.is_on_demand_forced {
             (settings.fragment_capacity_bytes, settings.storage_cap_bytes) = (1 << 29..1 << 30, 1 << 20..1 << 27);

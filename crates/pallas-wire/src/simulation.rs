@@ -39,6 +39,8 @@ pub enum Mutation {
     KeepOutdatedCopies,
     /// W8: a device applies a delta to a copy that is not its base.
     IgnoreDeltaBase,
+    /// P5: a carrier deletes a relay copy as soon as its writes are saved.
+    ReleaseUnsealedCopy,
     /// P7: a write that its author calls pending is taken to be missing from every saved state.
     TrustPendingPeerWrite,
     /// W2: a write that is in the log is applied again.
@@ -158,6 +160,7 @@ pub enum RareState {
     RekeyCompleted,
     SegmentsMerged,
     MergeStaged,
+    MergeStepStarted,
     FragmentRepaired,
     StripeNarrowed,
     PrefixSealed,

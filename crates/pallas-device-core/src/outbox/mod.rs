@@ -213,7 +213,14 @@ impl Outbox {
             Some(EntryRow::Legacy(write)) => self.convert_legacy_write(index, write),
             None => {
                 let id = self.get_write_id(index);
-                let previous_id = index.checked_sub(1).and_then(|previous| self.producers.find_write_id(previous));
+                let mut previous_id = index.checked_sub(1).and_then(|previous| self.producers.find_write_id(previous));
+                // Without a receipt, an entry before a recovered head may never be logged, and rule W2 would wait for it.
+                if previous_id.is_some()
+                    && index == self.head.first_index
+                    && load_receipt_row(storage, index - 1)?.is_none()
+                {
+                    previous_id = None;
+                }
                 let previous_producer_write = previous_id.filter(|_| id.sequence == 1);
                 let write = Write { id, previous_producer_write, time_ms: 0, changes: Vec::new() };
                 Envelope { outbox_id: Some(self.context.outbox_id), ..Envelope::new(self.create_context(), write) }

@@ -12,7 +12,7 @@ use serde_json::json;
 use super::fixture::{Fixture, Server, create_change, create_identity, create_key};
 use super::subscriptions::{list_records, subscribe_to_prefix};
 use crate::client::Client;
-use crate::storage::Table;
+use crate::storage::{OUTBOX_HEAD_KEY, Table};
 use crate::{Consistency, WriteFilter, WriteRequest};
 
 /// Returns a device with two released writes, and the ids of its five pending writes from three producers.
@@ -111,6 +111,20 @@ fn a_saved_conditional_put_is_read_after_its_receipts_are_lost() {
         assert_eq!(pending_writes.items.len(), 2);
         assert_eq!(fixture.read_record("a"), Ok(json!({"dose": 3})), "if_version {version}");
     }
+}
+
+#[test]
+fn a_placeholder_at_a_recovered_head_does_not_wait_for_a_lost_entry() {
+    let (mut fixture, write_ids) = create_backlog();
+    // Entries 3 and 5 are the first of their producers, so only the stored runs name the id of entry 4.
+    let lost_keys = [2_u64, 3, 4].map(|index| (Table::Outbox, index.to_be_bytes().to_vec()));
+    fixture.storage.entries.retain(|key, _| !lost_keys.contains(key));
+    fixture.storage.entries.remove(&(Table::ClientState, OUTBOX_HEAD_KEY.to_vec()));
+    fixture.storage.corrupt_keys.insert((Table::Outbox, 5_u64.to_be_bytes().to_vec()));
+    fixture.restart();
+    let pending_writes = fixture.client.list_writes(&fixture.storage, WriteFilter::Pending, None, 9).unwrap();
+    let first_write = &pending_writes.items[0].write;
+    assert_eq!((first_write.id, first_write.predecessor()), (write_ids[3], None));
 }
 
 #[test]

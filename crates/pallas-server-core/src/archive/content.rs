@@ -24,6 +24,8 @@ use crate::membership::presence::Presence;
 
 /// The time that holders get to accept the certificate, and to show their unlisted fragments.
 const HOLDER_TIMEOUT: Duration = Duration::from_secs(10);
+/// A stored fragment counts as progress for this long, which exceeds the interval of the server's ticks.
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
 
 /// A chunk whose write is not in the log yet. The archive keeps its stripe only while somebody holds it.
 #[derive(Debug)]
@@ -158,6 +160,11 @@ impl Archive {
     pub fn take_content_progress(&mut self) -> bool {
         let Phase::Serving(maintenance) = &mut self.phase else { return false };
         std::mem::take(&mut maintenance.content.has_progress)
+    }
+
+    /// Returns whether the placement of content neither advances nor waits for space.
+    pub fn is_content_stalled(&self, now: Instant) -> bool {
+        now - self.state.content_stored_at > PROGRESS_INTERVAL && self.find_content_shortage().is_none()
     }
 
     /// Returns whether so few chunks wait for their stripes that devices may send more.

@@ -70,6 +70,8 @@ pub(super) struct SharedState {
     /// The restored content that a forced recovery has left without a margin, with the batch that names it, until the seal.
     pub weak_content: Vec<(BatchPosition, Hash)>,
     pub quarantine: Quarantine,
+    /// When a device last stored a fragment of new content.
+    pub content_stored_at: Instant,
     /// The epoch of the last forced recovery.
     pub branch_start_epoch: Epoch,
     pub confirmations: Confirmations,
@@ -133,6 +135,7 @@ impl SharedState {
             erasure_writes: Vec::new(),
             weak_content: Vec::new(),
             quarantine: Quarantine::default(),
+            content_stored_at: Instant::default(),
             branch_start_epoch: Epoch::default(),
             confirmations: Confirmations::default(),
             next_job: first_job,

@@ -230,8 +230,10 @@ impl Server {
     }
 
     fn handle_report(&mut self, connection: ConnectionId, report: DeviceReport) {
-        self.context.sessions.entry(connection).and_modify(|session| session.report_count += 1);
         let (round, is_granted) = (report.round, report.is_pre_vote_granted);
+        if let Some(session) = self.context.sessions.get_mut(&connection) {
+            session.max_answered_round = session.max_answered_round.max(round);
+        }
         let (value, membership) = (report.value.clone(), report.membership.clone());
         let slow_cost = report.link_advice.slow_cost;
         self.discovery.record_report(&mut self.context, connection, report);

@@ -15,8 +15,8 @@ use crate::ServerState;
 const RETRY_INTERVAL: Duration = Duration::from_secs(30);
 
 pub(super) struct CopyProbe {
-    /// Of both connections when they were probed. `None` once the copy has been told.
-    report_counts: Option<[u64; 2]>,
+    /// The round that both connections were probed with. `None` once the copy has been told.
+    round: Option<u64>,
     started_at: Instant,
 }
 
@@ -25,6 +25,7 @@ pub(super) type CopyProbes = BTreeMap<[ConnectionId; 2], CopyProbe>;
 
 impl Server {
     /// A device that has restarted with a new credential leaves a dead connection behind, so both must answer a probe.
+    /// That has a new round, because the answer to an earlier one may still be on its way.
     ///
     /// The member loses what only the copy has acknowledged, so a server that still restores separates none.
     pub(super) fn separate_store_copies(&mut self) {
@@ -33,13 +34,15 @@ impl Server {
         let Some(epoch) = serving.map(|leadership| leadership.epoch()) else { return };
         let now = self.context.now;
         for pair in self.list_copy_pairs() {
-            let counts = pair.map(|connection| self.context.sessions[&connection].report_count);
+            let [copy_round, original_round] =
+                pair.map(|connection| self.context.sessions[&connection].max_answered_round);
             let previous = previous_probes.remove(&pair).filter(|probe| now - probe.started_at < RETRY_INTERVAL);
             let mut probe = previous.unwrap_or_else(|| {
+                self.discovery.round += 1;
                 pair.into_iter().for_each(|connection| self.discovery.send_probe(&mut self.context, connection));
-                CopyProbe { report_counts: Some(counts), started_at: now }
+                CopyProbe { round: Some(self.discovery.round), started_at: now }
             });
-            if probe.report_counts.take_if(|earlier| counts[0] > earlier[0] && counts[1] > earlier[1]).is_some() {
+            if probe.round.take_if(|round| copy_round.min(original_round) >= *round).is_some() {
                 self.release_copy(pair, epoch);
             }
             self.copy_probes.insert(pair, probe);

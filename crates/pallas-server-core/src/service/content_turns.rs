@@ -85,6 +85,7 @@ impl Service {
 
     /// Reports the chunks that are placed, and lets their writes proceed.
     pub(super) fn collect_placed_content(&mut self, context: &mut Context, roster: &Roster) {
+        self.admission.content.is_stalled = context.archive.is_content_stalled(context.now);
         if context.archive.take_content_progress() {
             self.admission.resume_content_sources();
             for (connection, chunk_ids) in self.admission.content.take_placed_ids() {

@@ -17,6 +17,7 @@ use pallas_wire::register::RegisterValue;
 use pallas_wire::relay::{
     AuthoredCopies, CarriedRange, CarriedRanges, CopyCursor, CopyOrigin, CustodyReply, CustodyRequest, EnrolmentProof,
 };
+use pallas_wire::simulation::Mutation;
 use pallas_wire::time::Instant;
 use pallas_wire::write::Receipt;
 
@@ -375,7 +376,7 @@ impl Service {
             if !write_ids.is_empty() {
                 find_receipts(context, site.roster, write_ids, LookupPurpose::Custody(carrier));
             }
-            let is_sealed = |position| position <= site.sealed_position;
+            let is_sealed = |position| position <= site.sealed_position || Mutation::ReleaseUnsealedCopy.is_enabled();
             let sealed = ranges
                 .extract_if(.., |(_, state)| matches!(*state, RangeState::Logged(position) if is_sealed(position)));
             let sealed = CarriedRanges::from_iter(sealed.map(|(range, _)| range));

@@ -359,7 +359,12 @@ impl History {
         let log = self.get_entries(branch);
         let Some(upload) = log.last().and_then(|entry| self.uploads.find_upload(entry)) else { return };
         let is_reliable = self.is_store_reliable(environment, upload.device);
-        self.uploads.check_last_entry(environment, log, |id| is_reliable && self.is_required(id));
+        self.uploads.check_last_entry(
+            environment,
+            log,
+            |id| is_reliable && self.is_required(id),
+            |entry| self.writes.contains_key(&entry.write_id) && !self.may_be_erased_by_salvage(branch, entry),
+        );
     }
 
     /// Requires that `entry` belongs to a write that is logged once, and that only deletes erased parts of attachments

@@ -13,16 +13,17 @@ use crate::violation::Check;
 
 #[derive(Default)]
 pub(crate) struct PartialCopyMonitor {
-    /// The fragments that were intact when their holders began to compute digests for an epoch.
-    intact_fragments: BTreeMap<Epoch, BTreeSet<(HolderId, FragmentId)>>,
+    /// The holders on which each fragment was intact when they began to compute digests for an epoch.
+    intact_fragments: BTreeMap<Epoch, BTreeMap<FragmentId, BTreeSet<HolderId>>>,
 }
 
 impl PartialCopyMonitor {
     /// Records that `device` has received a request of `epoch` for digests.
     pub fn record_request(&mut self, device: Holder<'_>, epoch: Epoch) {
         let ids = device.storage.list_fragments().into_iter().map(|(id, _)| id);
-        let intact = ids.filter(|&id| device.storage.has_fragment(id)).map(|id| (device.id, id));
-        self.intact_fragments.entry(epoch).or_default().extend(intact);
+        for id in ids.filter(|&id| device.storage.has_fragment(id)) {
+            self.intact_fragments.entry(epoch).or_default().entry(id).or_default().insert(device.id);
+        }
     }
 
     /// Requires that each stripe for which `has_file` is false really had a margin of 2f on the holders that `epoch` asked.
@@ -37,9 +38,11 @@ impl PartialCopyMonitor {
         for stripe in manifest.iter_required_stripes().filter(|stripe| !has_file(stripe.hash())) {
             let mut counts = BTreeMap::<HolderId, usize>::new();
             for location in &stripe.locations {
-                let fragment = (location.holder, stripe.get_fragment_id(location.index));
-                *counts.entry(location.holder).or_default() +=
-                    usize::from(intact.is_some_and(|set| set.contains(&fragment)));
+                let holders = intact.and_then(|holders| holders.get(&stripe.get_fragment_id(location.index)));
+                // A store that has taken a new id may answer for the holder id that it had before (rule I2).
+                if let Some(&holder) = holders.and_then(|holders| holders.get(&location.holder).or(holders.first())) {
+                    *counts.entry(holder).or_default() += 1;
+                }
             }
             let mut counts = Vec::from_iter(counts.into_values());
             counts.sort_unstable();

@@ -61,11 +61,13 @@ impl UploadMonitor {
     }
 
     /// Checks the last entry of `log`. `is_accepted` tells whether a device has accepted a write and cannot have forgotten it.
+    /// `prevents_adoption` tells whether an entry is an app's write that no erasure of another branch covers.
     pub(super) fn check_last_entry(
         &self,
         environment: &mut Environment,
         log: &[LogEntry],
         is_accepted: impl Fn(WriteId) -> bool,
+        prevents_adoption: impl Fn(&LogEntry) -> bool,
     ) {
         let Some((entry, earlier)) = log.split_last() else { return };
         let Some(IssuedUpload { attachment, placeholder, is_copy, .. }) = self.find_upload(entry) else { return };
@@ -112,7 +114,8 @@ impl UploadMonitor {
         // An erasure of the previous descriptor is no write of the name, so it does not prevent an adoption (rule F8).
         let is_adopted_after_erasure = |other: &LogEntry| {
             is_generated_by_salvage(entry.write_id)
-                && iter_markers(earlier).any(|(_, marker)| marker.write_id == other.write_id)
+                && (!prevents_adoption(other)
+                    || iter_markers(earlier).any(|(_, marker)| marker.write_id == other.write_id))
         };
         let is_overriding = earlier[start + 1..].iter().any(|other| {
             other.key.id == entry.key.id
@@ -128,7 +131,6 @@ impl UploadMonitor {
     }
 
     /// Iterates over the background uploads whose placeholders `log` has, but neither their completions nor their ends.
-    /// A device with a full outbox cancels an upload without logging that.
     pub fn iter_unfinished<'a>(&'a self, log: &'a [LogEntry]) -> impl Iterator<Item = &'a IssuedUpload> {
         self.issued.values().filter(|upload| !upload.is_copy).filter(|upload| {
             let is_delivery = |entry: &LogEntry| {
@@ -143,7 +145,6 @@ impl UploadMonitor {
             };
             log.iter().any(|entry| Some(entry.write_id) == upload.placeholder)
                 && !log.iter().any(|entry| is_end(entry) || is_delivery(entry))
-                && self.cancellations.get(&upload.attachment.upload_id) != Some(&None)
         })
     }
 }

@@ -172,7 +172,9 @@ impl Scenario<'_> {
 
     /// Requires that every background upload ends whose device has kept its store and may write.
     fn verify_uploads(&mut self) -> StageResult {
+        let mut shortage = ReportedShortage::default();
         self.wait_until("every background upload has ended", |scenario| {
+            scenario.provide_space(&mut shortage);
             scenario.restore_outbox_space();
             let (history, world) = (&scenario.world.history, &scenario.world);
             history.uploads.iter_unfinished(history.get_entries(scenario.get_branch())).all(|upload| {

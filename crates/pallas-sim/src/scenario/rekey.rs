@@ -1,22 +1,37 @@
 //! The end of the rewrite that follows a rekey.
 
+use std::time::Duration;
+
 use pallas_codec::keyring::KeyId;
 
 use super::{Scenario, StageResult};
 use crate::environment::Situation;
 use crate::violation::Check;
 
+/// A rewrite needs space for a second copy of a stripe.
+const MIN_CAP_BYTES: u64 = 1 << 20;
+/// The operator undoes a fault that has shrunk a cap below that, once the status has reported a shortage for this long.
+const SHORTAGE_TIMEOUT: Duration = Duration::from_secs(60);
+
 impl Scenario<'_> {
     /// Requires that the rewrite completes, and that the committed manifest then lists no stripe of an earlier key (rule K5).
     pub(super) fn verify_rewrite(&mut self) -> StageResult {
         let settings = &self.world.environment.settings;
-        // A rewrite needs space for a second copy of a stripe.
-        if !settings.has_rekeys || !settings.has_ample_storage() || settings.storage_cap_bytes.start < 1 << 20 {
+        if !settings.has_rekeys || !settings.has_ample_storage() || settings.storage_cap_bytes.start < MIN_CAP_BYTES {
             return Ok(());
         }
-        let mut shortage = Default::default();
+        let mut deadline = self.world.environment.now + SHORTAGE_TIMEOUT;
         self.wait_until("the history has the current key", |scenario| {
-            scenario.provide_space(&mut shortage);
+            let now = scenario.world.environment.now;
+            let mut servers = scenario.world.servers.iter().flat_map(|node| &node.process);
+            if servers.all(|process| {
+                process.machine.archive().get_space_status().is_none_or(|space| space.shortage.is_none())
+            }) {
+                deadline = now + SHORTAGE_TIMEOUT;
+            }
+            for node in scenario.world.devices.iter_mut().filter(|_| now >= deadline) {
+                node.storage.cap_bytes = node.storage.cap_bytes.max(MIN_CAP_BYTES);
+            }
             scenario.get_key_id() == KeyId::INITIAL || scenario.is_rewrite_complete() || scenario.has_missing_holder()
         })?;
         if self.is_rewrite_complete() {

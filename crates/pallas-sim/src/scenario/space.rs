@@ -7,6 +7,7 @@ use pallas_device_core::space::SpaceUsage;
 use pallas_device_core::storage::{Storage, Table};
 use pallas_server_core::ServerState;
 use pallas_server_core::archive::status::{Shortage, SpaceStatus};
+use pallas_wire::attachment::ATTACHMENT_CHUNK_BYTES;
 
 use super::Scenario;
 use crate::environment::{Counter, Situation};
@@ -119,6 +120,17 @@ impl Scenario<'_> {
         has_space.into_values().filter(|&has_space| has_space).count()
     }
 
+    /// Returns the size of the largest first chunk of an upload that the log lacks. Content is placed uncompressed.
+    fn measure_unlogged_chunk(&self) -> u64 {
+        let log = self.world.history.get_entries(self.get_branch());
+        let uploads = self.world.history.uploads.issued.values().map(|upload| &upload.attachment);
+        let unlogged = uploads.filter(|upload| {
+            log.iter().any(|entry| entry.key == upload.create_progress_key())
+                && log.iter().all(|entry| entry.key != upload.create_chunk_key(0))
+        });
+        unlogged.map(|upload| upload.size.min(ATTACHMENT_CHUNK_BYTES) as u64).max().unwrap_or(0)
+    }
+
     /// Decides from the true contents of its store whether `node` could take the unsealed writes and the largest next
     /// write under rules B2 and B3. Fragments that the server could delete count as free.
     fn has_space(&self, node: &DeviceNode, shortage: Shortage, unsealed_bytes: u64) -> bool {
@@ -131,7 +143,7 @@ impl Scenario<'_> {
         let attachment_bytes = self.world.measure_pending_small_attachment();
         let (write_bytes, headroom_percent) = match shortage {
             Shortage::Records => (1_100 + (13 * settings.padding_bytes).max(attachment_bytes) as u64, 4),
-            Shortage::Attachments => (LARGE_WRITE_COMPRESSED_BYTES, 8),
+            Shortage::Attachments => (LARGE_WRITE_COMPRESSED_BYTES.max(self.measure_unlogged_chunk()), 8),
         };
         let root_bytes = value.archive.manifest.as_ref().map_or(0, |root| u64::from(root.content.size));
         let seal_bytes = root_bytes + METADATA_BYTES + unsealed_bytes + write_bytes;

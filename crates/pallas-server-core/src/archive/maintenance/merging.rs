@@ -230,6 +230,7 @@ impl Merger {
             let balances = context.compute_balances(manifest);
             let max_bytes = step_bytes.min(balances.compute_max_bytes(SpaceUse::Surplus) / 2);
             let max_block_bytes = balances.compute_max_block_bytes();
+            RareState::MergeStepStarted.record();
             tracing::info!(?positions, input_count = inputs.len(), max_bytes, "merging a key range");
             jobs.start_build(context, purpose, Work::MergeKeyRange { positions, max_bytes, max_block_bytes })
         } else {

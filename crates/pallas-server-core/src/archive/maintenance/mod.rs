@@ -267,6 +267,9 @@ impl Maintenance {
             HolderResponse::Stored { id, stamp, is_stored, .. } => {
                 if stamp.epoch == self.epoch {
                     context.state.ledger.record_response(JobId(stamp.placement), id.stripe, holder, is_stored);
+                    if is_stored && self.jobs.get_kind(JobId(stamp.placement)) == Some(JobKind::Content) {
+                        context.state.content_stored_at = context.now;
+                    }
                 }
                 self.jobs.placer.on_stored(context, holder, id, stamp, is_stored)
             }

@@ -44,6 +44,8 @@ pub struct ContentIntake {
     pub requests: Vec<Arc<PendingChunk>>,
     /// The sources whose next write waits only for its content.
     pub waiting_sources: BTreeSet<Source>,
+    /// See [`crate::archive::Archive::is_content_stalled`].
+    pub is_stalled: bool,
 }
 
 impl ContentIntake {

@@ -146,11 +146,12 @@ impl Admission {
         self.informed_outboxes.retain_writes(|write_id| self.receipt_sources.contains_key(write_id));
     }
 
-    /// Leaves out the sources whose write waits for its content, or as bulk data for space: that
+    /// Leaves out the sources whose write waits for content that is being placed, or as bulk data for space: that
     /// delays no other, and the status reports a shortage.
     pub fn has_unanswered_offers(&self) -> bool {
         let bulk_count = self.waiting.values().filter(|demand| demand.is_bulk()).count();
-        self.queues.source_count() > bulk_count + self.content.waiting_sources.len()
+        let content_count = if self.content.is_stalled { 0 } else { self.content.waiting_sources.len() };
+        self.queues.source_count() > bulk_count + content_count
             || !self.receipt_sources.is_empty()
             || self.has_bundle()
             || !self.bundler.is_empty()
