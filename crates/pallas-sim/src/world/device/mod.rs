@@ -8,6 +8,7 @@ use pallas_device_core::acceptor::AcceptorConfig;
 use pallas_device_core::storage::{StorageError, Transaction};
 use pallas_device_core::{Device, DeviceStatus, Input, ReadId, Ready, ShownVersions};
 use pallas_wire::acceptor_message::AcceptorResponse;
+use pallas_wire::client_message::ClientRequest;
 use pallas_wire::holder_message::HolderResponse;
 use pallas_wire::identity::Role;
 use pallas_wire::ids::{ConnectionId, Epoch, Member, StoreId};
@@ -251,7 +252,7 @@ impl World {
         let (now, process_id) = (process.clock.get_local_time(environment.now), process.clock.process_id);
         storage.is_disk_full = environment.now < node.disk_full_end;
         storage.set_unreadable(environment.now < node.read_failure_end);
-        let has_background_uploads = process.machine.get_status().background_upload_count > 0;
+        let previous_status = process.machine.get_status();
         let recorded =
             process.shown_versions.drain(..).try_for_each(|shown| process.machine.record_read(storage, &shown));
         let result = recorded.and_then(|()| operation(process, now, storage)).and_then(|value| {
@@ -276,8 +277,14 @@ impl World {
             let latency = environment.draw_latency(environment.settings.max_disk_latency);
             environment.schedule_action(latency, Action::Device { index, process_id, task: DeviceTask::FinishFsync });
         }
-        // A device appends the write of a cancellation once its outbox has space.
-        if has_background_uploads || self.history.uploads.cancellations.values().any(Option::is_none) {
+        // A device appends the write of a cancellation once its outbox has space, or after damage to an upload.
+        let status = process.machine.get_status();
+        let has_new_write = status.outbox_write_count > previous_status.outbox_write_count
+            || status.pending_write_count > previous_status.pending_write_count;
+        if previous_status.background_upload_count > 0
+            || has_new_write && !self.history.uploads.issued.is_empty()
+            || self.history.uploads.cancellations.values().any(Option::is_none)
+        {
             self.register_upload_writes(index);
         }
         result.ok()
@@ -337,6 +344,14 @@ impl World {
             self.history
                 .known_markers
                 .extend(envelopes.filter_map(|envelope| Some((envelope.write.id, envelope.context.known_marker?))));
+            // A device of release 0.4 states them ahead of its offer.
+            if let ClientRequest::FindSharedPosition { informed_writes, .. } = request {
+                for range in informed_writes {
+                    let ids = (range.first.sequence..=range.last_sequence)
+                        .map(|sequence| WriteId { sequence, ..range.first });
+                    self.history.known_markers.extend(ids.map(|id| (id, range.marker)));
+                }
+            }
         }
         if let DeviceMessage::Report(_)
         | DeviceMessage::AbridgedReport(_)
