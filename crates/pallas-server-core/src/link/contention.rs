@@ -212,7 +212,9 @@ impl Contention {
             tracing::info!("some devices cannot hear each other, so their packets are paced");
             let has_trial_failed =
                 self.hidden_until.is_some_and(|time| now < time + TRIAL_DURATION + self.verdict_lifetime);
-            self.failed_trial_count = if has_trial_failed { self.failed_trial_count + 1 } else { 0 };
+            // The first trial of a crowded site follows no verdict.
+            self.failed_trial_count =
+                if has_trial_failed && !self.verdict_lifetime.is_zero() { self.failed_trial_count + 1 } else { 0 };
             let lifetime =
                 if has_trial_failed { self.verdict_lifetime * LIFETIME_GROWTH_FACTOR } else { Duration::ZERO };
             self.verdict_lifetime = lifetime.clamp(MIN_VERDICT_LIFETIME, MAX_VERDICT_LIFETIME);
