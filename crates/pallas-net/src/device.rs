@@ -41,6 +41,8 @@ const SILENT_VOTER_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 const WAKE_DURATION: Duration = Duration::from_secs(2);
 /// A device that has heard a beacon this recently dials again without a probe, whose reply a congested link would drop.
 const BEACON_LIFETIME: Duration = Duration::from_secs(8);
+/// A handshake with a standby ignores the leader's frames, so a slow hidden station starts one only this often.
+const SLOW_STANDBY_DIAL_INTERVAL: Duration = Duration::from_secs(60);
 /// A search broadcasts a probe unless a known address has answered by this time, and again each time its length doubles.
 const FIRST_BROADCAST_DELAY: Duration = Duration::from_millis(600);
 const MAX_BROADCAST_INTERVAL: Duration = Duration::from_secs(30);
@@ -170,6 +172,7 @@ pub fn start_device_on_socket(
         rebind_time: Instant::now(),
         wake_time: Instant::now(),
         next_broadcast_time: Instant::now(),
+        next_standby_dial_time: Instant::now(),
         browser: None,
         schedule: DialSchedule::new(),
         tasks: JoinSet::new(),
@@ -235,6 +238,7 @@ struct Dialer {
     mode_start_time: Instant,
     next_probe_time: Instant,
     next_broadcast_time: Instant,
+    next_standby_dial_time: Instant,
 }
 
 impl Dialer {
@@ -447,6 +451,12 @@ impl Dialer {
         }
         let address = canonicalize_address(source);
         self.discovery.incompatible_servers.record_beacon(Instant::now(), address, &packet.versions);
+        let disturbs_leader = self.mode != DiscoveryMode::Searching
+            && !self.connections.contains_key(&address)
+            && self.table.is_slow_in_live_frames(SILENCE_TIMEOUT);
+        if disturbs_leader && Instant::now() < self.next_standby_dial_time {
+            return;
+        }
         let is_silent = self.silent_address.take_if(|silent| *silent == address).is_some();
         let action = match self.schedule.handle_beacon(Instant::now(), address, packet.instance_id) {
             BeaconAction::Ignore if is_silent => BeaconAction::SendKeepAlive,
@@ -460,6 +470,9 @@ impl Dialer {
             BeaconAction::SendKeepAlive => self.table.send_keep_alives(|peer| canonicalize_address(peer) == address),
             BeaconAction::Dial { timeout } => match Refusal::check_versions(&packet.versions) {
                 Ok(()) => {
+                    if disturbs_leader {
+                        self.next_standby_dial_time = Instant::now() + SLOW_STANDBY_DIAL_INTERVAL;
+                    }
                     // Handshakes that time out may be what congests the link, so their retries are spread further.
                     let backoff = (timeout - FIRST_CONNECT_TIMEOUT).mul_f64(rand::random());
                     let needs_grant = self.wake_time.elapsed() >= WAKE_DURATION

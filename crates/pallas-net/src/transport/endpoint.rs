@@ -301,6 +301,13 @@ impl ConnectionTable {
         Some((self.connections.lock().get(&id)?.connection.remote_address(), time))
     }
 
+    /// Returns whether this is a slow device whose certified server has frames, and has sent a message within `max_age`.
+    pub fn is_slow_in_live_frames(&self, max_age: Duration) -> bool {
+        let certified = self.certified_connection.lock().filter(|(_, time)| time.elapsed() < max_age);
+        let queue = certified.and_then(|(id, _)| Some(self.connections.lock().get(&id)?.exchange_queue.clone()));
+        queue.is_some_and(|queue| queue.gate.lock().avoids_bursts())
+    }
+
     /// Returns when the gate of the certified connection lets a packet pass, from `now` on.
     pub fn get_certified_send_time(&self, now: Instant) -> Option<Instant> {
         let (id, _) = (*self.certified_connection.lock())?;

@@ -101,6 +101,14 @@ impl Standby {
             }
         }
         match value {
+            // A prefetch does not follow the leader's frames, and slow hidden stations would not recover from it.
+            Some(_)
+                if self.prefetcher.is_standby
+                    && context.link.has_hidden_stations(context.now)
+                    && context.link.costs.has_slow_reports() =>
+            {
+                self.prefetcher.abandon_pass()
+            }
             Some(value) => self.prefetcher.continue_pass(context.now, &value.archive),
             None => self.prefetcher.abandon_pass(),
         }
