@@ -9,7 +9,7 @@ use pallas_codec::entry::{Operation, RecordKey, WritePosition};
 use pallas_model::record::validate_change;
 use pallas_wire::collection::{SCHEMA_COLLECTION, is_reserved_collection};
 use pallas_wire::envelope::{MAX_SEEN_ATTACHMENTS, WriteContext};
-use pallas_wire::write::{Change, MAX_BATCH_CHANGES, MAX_WRITE_BYTES};
+use pallas_wire::write::{Change, MAX_BATCH_CHANGES, MAX_WRITE_BYTES, UNMATCHED_VERSION};
 
 use super::Client;
 use crate::cache::LOWEST_VERSION;
@@ -43,6 +43,8 @@ struct Lookups {
     finished_count: usize,
     /// By the index of the change: its read version, and whether that stands for an unknown one.
     read_versions: Vec<(Option<WritePosition>, bool)>,
+    /// The indexes of the changes whose `if_version` may be one of an earlier branch.
+    stale_indexes: BTreeSet<usize>,
     seen_attachments: BTreeSet<WritePosition>,
 }
 
@@ -117,6 +119,9 @@ impl Client {
             change.read_version = version;
             context.has_unknown_read_versions |= is_unknown;
         }
+        for index in lookups.stale_indexes {
+            (write.changes[index].if_version, write.changes[index].read_version) = (Some(UNMATCHED_VERSION), None);
+        }
         let versions = lookups.seen_attachments.into_iter().filter(|version| version.0 > 0);
         Ok(WriteContext { seen_attachments: versions.take(MAX_SEEN_ATTACHMENTS).collect(), ..context })
     }
@@ -136,6 +141,7 @@ impl Client {
                 order,
                 finished_count: 0,
                 read_versions: changes.iter().map(|change| (change.read_version, false)).collect(),
+                stale_indexes: BTreeSet::new(),
                 seen_attachments: BTreeSet::new(),
             }
         })
@@ -179,6 +185,7 @@ impl Client {
         for &index in &lookups.order[record] {
             let change = &changes[index];
             if let Some(expected) = change.if_version {
+                lookups.stale_indexes.extend(self.may_predate_branch(storage, &change.key, expected)?.then_some(index));
                 let follows_own_writes = self.follows_own_writes(storage, &change.key, expected)?;
                 lookups.read_versions[index] = (follows_own_writes.then_some(expected), false);
             } else if lacks_read_version(change) {
@@ -188,6 +195,18 @@ impl Client {
             lookups.seen_attachments.extend(self.list_seen_attachments(storage, change)?);
         }
         Ok(())
+    }
+
+    /// Returns whether the app may have read `version` before a forced recovery, which gave its position to another
+    /// write (rule F7). The change of the generation has made the device lose the marks of every record that was read.
+    fn may_predate_branch(
+        &mut self,
+        storage: &mut dyn Storage,
+        key: &RecordKey,
+        version: WritePosition,
+    ) -> Result<bool, StorageError> {
+        Ok((1..=self.position_bounds.earlier.0).contains(&version.0)
+            && self.cache.load_entry(storage, key)?.marks.lacks_version())
     }
 }
 

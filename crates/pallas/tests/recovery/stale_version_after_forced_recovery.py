@@ -1,5 +1,5 @@
 """Expected: an `if_version` from before a forced recovery does not match another write at the same position.
-Actual: the write is applied, and replaces a value that its app has not seen.
+The same version passes once the app has read the record again.
 """
 
 from support import FAST_SEAL, Site, check_equal, kill_nodes, require_equal
@@ -24,3 +24,6 @@ with Site(FAST_SEAL) as site:
 
     receipt = nurse.send_request("PUT", f"/v1/records/patients/1?if_version={old_version}&wait=saved", {"ward": 3})[1]
     check_equal("outcome", "conflict", receipt["outcome"])
+    check_equal("record", {"ward": 2}, nurse.read_confirmed("patients/1"))
+    receipt = nurse.send_request("PUT", f"/v1/records/patients/1?if_version={old_version}&wait=saved", {"ward": 3})[1]
+    check_equal("outcome after a read", "applied", receipt["outcome"])
