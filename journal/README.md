@@ -17,7 +17,8 @@ Each file has one decision: its problem, the options with their numbers, and wha
 | [One transmit gate, and frames for hidden stations](link-gate.md) | Current |
 | [Turns as timed bursts, in the product](link-bursts.md) | Current |
 | [Slots for long packets among hidden stations](link-slots.md) | Superseded in part by [link-rate-probes](link-rate-probes.md) |
-| [Rate probes, and the server's packets in frames](link-rate-probes.md) | Current |
+| [Rate probes, and the server's packets in frames](link-rate-probes.md) | Superseded in part by [link-slow-window](link-slow-window.md) |
+| [A window for slow devices, and verdicts that end](link-slow-window.md) | Current |
 | [A schedule for each cell](link-cells.md) | Current |
 | [Shares of the link for six classes](link-classes.md) | Current |
 | [Sleeping phones and dead sockets](sleeping-phones.md) | Current |
