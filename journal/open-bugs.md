@@ -18,7 +18,7 @@ these by reading or saw them once, and none has a test.
 - A snapshot of a running process is not detected as a copy.
 - A blind `put` over the later record of a retained one is erased, also if its author saw that record in the history.
 - Two orders [share a branch](bugs/two-orders-share-a-branch.md) in 1 of 16 million cases.
-- A device from a rehearsal fences the real site. The clinic's open forms keep their versions through a forced recovery.
+- A device from a rehearsal fences the real site. An `if_version` from before a forced recovery can still match another write at that position if the app has it only from a change event or a receipt, or from another device.
 - A fork's later enrolment may take an invitation from its earlier owner.
 - After an update by a standby of a later epoch, `--verify` misses the loss of the earlier value with the unsealed writes.
 - A cached row of 0.3.0 gives a false conflict if its own edit is older than the last 10,000 receipts. If the app has read its deletion on 0.3.0, its photo stays available offline.
@@ -34,7 +34,6 @@ these by reading or saw them once, and none has a test.
 - With `--probe` and no beacons, idle phones that are not voters find a spare after 20 to 25 s, where those of 0.4.0 took under 5 s. Fewer packets from idle devices are the likely cause.
 - A site that has grown from 7 to 30 devices of 8 MB holds 291 attachments of 100 kB, just under three quarters of a new one. It held 297 before the changes to packs and small stores.
 - A drill passes on a deposed server with nothing sealed. A former primary's export may include discarded batches.
-- After many revocations, a write and its seal cost seven voters 43 kB instead of 18 kB in one of three runs, on a loaded machine.
 
 No fix was tried for these known issues:
 
@@ -48,6 +47,7 @@ No fix was tried for these known issues:
 Gaps in the checks: only a simulated test bounds the bytes that an old disk downloads; the real one bounds those that it writes. The salvage comparison requires equal lists of conflicts only if the sources return together, and its writes have no envelopes. The simulator treats keyless markers as equivalent.
 - In `history-check --seed 9305 --devices 9 --seconds 90`, one device needed 101 s for a chunk of an attachment and 10 s for the next, on a healed and nearly idle site, and 135 writes waited behind them. After its restart, the rest took 7 s. It had been lossy and suspended, and the server had earlier detected hidden stations, so its link cost or pace is the suspect. One of 13 seeds; not repeated.
 - In one simulator seed with a flood, erasures and a rekey, a purge logged an edit again as a conflict under a derived id, and the checker reported it as not issued. `register_repeated_change` found no original. A changed schedule lost the seed, so it is unknown which of the two is wrong.
+- Some simulator seeds fail the checks of rule E7 after a salvaged marker, and the product may be wrong. The traces suggest three gaps in the checks, which are unchanged. The check of corrections knows neither a marker that its branch never served nor a `put` whose author had missed it (640900558 and 640900655 with `--relay --erasures --floods`, at 7d3444fa). An edit that follows its own device's covered `put` is covered too (642270888). So is the progress record of an upload that began after an earlier marker (642262686).
 - `fleet status` does not notice a rekey that headquarters has signed and the site has not applied, unless the site knows the revoked server.
 - Content whose write was not logged is deleted only after a publication. If a shrunken cap leaves it filling one of just five usable devices, no publication fits, and writes wait until a device returns or space is added. The status reports the shortage. One of 30,000 simulator seeds (642242530, rule B4, on the day of 0.5.0).
 - A survey's deletion of an erased descriptor can turn a later background upload of that name into a listed conflict.

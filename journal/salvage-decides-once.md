@@ -63,7 +63,7 @@ With all eight variants, 2 of the next 4,400 seeds failed alike: the id of a lis
 It now compares the values. A campaign from 930300000 then found one further cause, at the offsets 34860 and 36489: a lost stripe had created a deleted record again, so the conflict of its attachment lacked the previous descriptor.
 An adoption now also compares the overwritten descriptors of each record that a lost stripe has written.
 Of the next 50,000 seeds from 952000000, with all eight variants, one failed: a restored tail had resolved a conflict only in this log, so the
-write that resolved it in the branch failed as a whole.
+write that resolved it in the branch failed as a whole. After that fix, 50,000 seeds from 953000000 passed with all eight variants.
 
 The planner has 3,220 lines without tests, down from 3,771, where the review had estimated 700. The merge, the retries and the imports are gone, but
 an adoption needs the branch's log, and reusable ids need the purge.
