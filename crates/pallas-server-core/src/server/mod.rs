@@ -159,6 +159,10 @@ impl Server {
             Event::Connected { connection, peer } => {
                 self.context.link.scheduler.reserve_handshake(self.context.now, self.context.sessions.len());
                 self.context.sessions.insert(connection, Session::new(peer));
+                // Otherwise the device would send back the membership that this server has committed.
+                if let Some(leadership) = self.leadership.as_ref().filter(|leadership| leadership.is_restored()) {
+                    self.discovery.record_membership(Arc::new(leadership.value().membership.clone()));
+                }
                 self.discovery.send_probe(&mut self.context, connection);
             }
             Event::Message { connection, message } => self.handle_message(connection, message),

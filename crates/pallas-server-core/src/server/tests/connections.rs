@@ -74,3 +74,22 @@ fn a_cancellation_of_reads_does_not_leave_the_server_on_the_unused_connection() 
     cluster.save_write(0);
     cluster.wait_until_sealed(0);
 }
+
+#[test]
+fn the_first_reconnection_of_an_epoch_transfers_no_more_than_the_next() {
+    let mut cluster = Cluster::start_site(DEVICE_COUNT as u8);
+    cluster.isolate_server(0);
+    let spare = cluster.start_spare(&cluster.list_devices_except(&[]));
+    cluster.wait_for_state(spare, Serving);
+    cluster.run_for_seconds(2);
+
+    let [first_bytes, next_bytes] = [(); 2].map(|()| {
+        cluster.disconnect_devices(&[0]);
+        let start_bytes = cluster.byte_counts[&0];
+        cluster.connect_devices(spare, &[0]);
+        cluster.run_step();
+        cluster.byte_counts[&0] - start_bytes
+    });
+
+    assert_eq!(first_bytes, next_bytes);
+}
