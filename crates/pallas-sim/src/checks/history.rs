@@ -363,7 +363,11 @@ impl History {
             environment,
             log,
             |id| is_reliable && self.is_required(id),
-            |entry| self.writes.contains_key(&entry.write_id) && !self.may_be_erased_by_salvage(branch, entry),
+            |entry| {
+                self.writes.contains_key(&entry.write_id)
+                    && self.is_own_write(branch, entry.write_id)
+                    && !self.may_be_erased_by_salvage(branch, entry)
+            },
         );
     }
 

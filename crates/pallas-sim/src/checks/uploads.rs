@@ -61,7 +61,7 @@ impl UploadMonitor {
     }
 
     /// Checks the last entry of `log`. `is_accepted` tells whether a device has accepted a write and cannot have forgotten it.
-    /// `prevents_adoption` tells whether an entry is an app's write that no erasure of another branch covers.
+    /// `prevents_adoption` tells whether an entry is an app's write that no other branch has or erases (rule F8).
     pub(super) fn check_last_entry(
         &self,
         environment: &mut Environment,

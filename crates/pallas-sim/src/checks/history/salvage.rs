@@ -75,7 +75,8 @@ fn list_ranked_writes(log: &[LogEntry], branch: BranchId) -> BTreeSet<WriteId> {
 
 impl History {
     /// Treats `entry` as issued if salvage has logged it again under a derived id, after an erasure of its original.
-    /// An edit may be logged again, without an effect, ahead of that erasure.
+    /// An edit may be logged again, without an effect, ahead of that erasure. A change that the log has omitted from its
+    /// write has such an id too.
     pub(super) fn register_repeated_change(&mut self, branch: BranchId, entry: &LogEntry) {
         let (id, log) = (entry.write_id, &self.logs[&branch].entries);
         if entry.key.collection != ERASABLE_COLLECTION || self.writes.contains_key(&id) {
@@ -86,6 +87,12 @@ impl History {
         let is_edit_without_effect = is_edit(entry) && !entry.outcome.is_effective();
         let original =
             original.filter(|original| original.value.is_empty() || is_erased(log, original) || is_edit_without_effect);
+        let find_partial_write = || {
+            log.iter()
+                .rfind(|other| derive_write_id(other.write_id, &entry.key) == id)
+                .filter(|partial| log.iter().all(|other| other.write_id != partial.write_id || other.key != entry.key))
+        };
+        let original = original.or_else(find_partial_write);
         let Some((&original_id, write)) = original.and_then(|entry| self.writes.get_key_value(&entry.write_id)) else {
             return;
         };
@@ -236,7 +243,7 @@ impl History {
         })
     }
 
-    fn is_own_write(&self, branch: BranchId, id: WriteId) -> bool {
+    pub(super) fn is_own_write(&self, branch: BranchId, id: WriteId) -> bool {
         !self.salvaged_writes.contains(&(branch, id)) && !self.is_logged_elsewhere(branch, id)
     }
 
