@@ -36,7 +36,7 @@ mark of a record, and the store then equalled one whose app had never read it.
 
 A start moves only those keys of the row into the filter whose marks are still the old ones, so a killed process adds none. The first version listed only keys.
 The simulator then found, in 2 of 14,000 seeds, old marks that survived a restart because a full store could not replace their row: a read deletion, and a higher version.
-The row therefore has the old marks, and also lists a read that lowers a version. This was first left
+The row therefore has the old marks, and also lists a read that lowers a version. It keeps all old marks of a record: with only the first, marks that a full store had taken late survived too. This was first left
 open for the cost of that fsync, which is small beside a round trip on Wi-Fi. An app that reads many subscribed records one by one, each for the first time, pays it for each.
 
 ## Hidden members

@@ -4,7 +4,7 @@
 //! were lost, a `put` from a draft would count as a creation, and undo another device's deletion without a conflict.
 //! The same holds for a read that lowers the version.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 
 use pallas_codec::entry::{RecordKey, WritePosition};
 
@@ -23,9 +23,10 @@ const MAX_UNMARKED_KEYS: usize = 2048;
 /// The version and the deleted position of [`ReadMarks`].
 pub(super) type MarkPositions = (WritePosition, WritePosition);
 
-/// The records whose new marks may not be durable, each with the marks that those replace.
+/// The records whose new marks may not be durable, each with the marks that those replace. A record can have several,
+/// because a full store may take the marks of one read late, and those of the next not at all.
 #[derive(Debug, Default)]
-pub struct FirstReads(BTreeMap<RecordKey, MarkPositions>);
+pub struct FirstReads(BTreeSet<(RecordKey, MarkPositions)>);
 
 impl FirstReads {
     /// Gives up the marks that the previous opening of the store has not replaced.
@@ -46,7 +47,7 @@ impl FirstReads {
     ) -> Result<(), StorageError> {
         let previous_count = self.0.len();
         for shown in answers.flat_map(|answer| &answer.versions) {
-            shown.outdated_marks.inspect(|&marks| _ = self.0.entry(shown.key.clone()).or_insert(marks));
+            self.0.extend(shown.outdated_marks.map(|marks| (shown.key.clone(), marks)));
         }
         if self.0.len() == previous_count
             || self.0.len() <= MAX_UNMARKED_KEYS && try_store_row(storage, Table::ClientState, ROW_KEY, &self.0)?
@@ -56,10 +57,12 @@ impl FirstReads {
         self.give_up_marks(storage, cache)
     }
 
-    /// Forgets the read of `key` if `cache` has stored its marks.
+    /// Forgets the reads of `key` if `cache` has stored its marks.
     pub fn record_marks(&mut self, cache: &Cache, key: &RecordKey) {
-        if self.0.contains_key(key) && !cache.unstored_marks.contains_key(&cache.compute_row_key(key)) {
-            self.0.remove(key);
+        let later_reads = self.0.range((key.clone(), MarkPositions::default())..);
+        let reads = Vec::from_iter(later_reads.take_while(|(read_key, _)| read_key == key).cloned());
+        if !reads.is_empty() && !cache.unstored_marks.contains_key(&cache.compute_row_key(key)) {
+            reads.iter().for_each(|read| _ = self.0.remove(read));
         }
     }
 
@@ -75,7 +78,7 @@ impl FirstReads {
                 cache.store_entry(storage, &previous, entry)?;
             }
             if outdated != MarkPositions::default() && cache.unstored_marks.contains_key(&row_key) {
-                self.0.insert(key, outdated);
+                self.0.insert((key, outdated));
             }
         }
         cache.lost_marks.insert_keys(storage, &row_keys)?;

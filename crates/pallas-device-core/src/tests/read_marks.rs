@@ -214,22 +214,28 @@ fn a_restart_does_not_restore_the_mark_of_a_deletion_that_a_later_read_has_outda
 
 #[test]
 fn a_restart_does_not_restore_a_higher_version_than_the_latest_read_has_shown() {
-    let mut fixture = create_site(2);
-    let read_id = fixture.start_read(create_list_query(), Consistency::Confirmed);
-    let delayed_replies = fixture.take_replies();
-    fixture.server.save_change(create_change("a", Patch, json!({"allergy": "nuts"})));
-    let newer_read_id = fixture.start_read(Query::Get { key: create_key("a") }, Consistency::Available);
-    fixture.run_round_trip();
-    let newer_output = fixture.find_result(newer_read_id).unwrap().unwrap();
-    fixture.client.record_read(&mut fixture.storage, &newer_output.shown_versions).unwrap();
-    fixture.client.events.clear();
-    delayed_replies.into_iter().for_each(|reply| fixture.deliver_reply(reply));
-    fixture.exchange_messages();
-    let page = fixture.find_result(read_id).unwrap().map(convert_to_json);
-    assert_eq!(page, Ok(json!([["a", {"allergy": "penicillin"}]])));
+    for is_store_full in [false, true] {
+        let mut fixture = create_site(2);
+        // A full store takes the marks of the newer answer only together with the delayed one.
+        fixture.storage.cache_capacity_bytes = is_store_full.then_some(0);
+        let read_id = fixture.start_read(create_list_query(), Consistency::Confirmed);
+        let delayed_replies = fixture.take_replies();
+        fixture.server.save_change(create_change("a", Patch, json!({"allergy": "nuts"})));
+        let newer_read_id = fixture.start_read(Query::Get { key: create_key("a") }, Consistency::Available);
+        fixture.run_round_trip();
+        fixture.take_requests();
+        let newer_output = fixture.find_result(newer_read_id).unwrap().unwrap();
+        fixture.client.record_read(&mut fixture.storage, &newer_output.shown_versions).unwrap();
+        fixture.client.events.clear();
+        fixture.storage.cache_capacity_bytes = None;
+        delayed_replies.into_iter().for_each(|reply| fixture.deliver_reply(reply));
+        fixture.exchange_messages();
+        let page = fixture.find_result(read_id).unwrap().map(convert_to_json);
+        assert_eq!(page, Ok(json!([["a", {"allergy": "penicillin"}]])));
 
-    // The marks of that answer are not stored, as in a full store.
-    fixture.restart();
+        // The marks of that answer are not stored, as in a full store.
+        fixture.restart();
 
-    assert_eq!(save_put(&mut fixture, "a"), Overwrote);
+        assert_eq!(save_put(&mut fixture, "a"), Overwrote, "is_store_full: {is_store_full}");
+    }
 }
