@@ -164,6 +164,8 @@ pub enum RareState {
     FragmentRepaired,
     StripeNarrowed,
     PrefixSealed,
+    /// A manifest had no space, so the next one has fewer edits.
+    PublicationReduced,
     SealBuiltAhead,
     SealBuiltAheadDropped,
     ContentPacked,

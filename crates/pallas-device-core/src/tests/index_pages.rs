@@ -1,14 +1,14 @@
 //! An index page agrees with the earlier answers, also about records of which the device has no copy (rule W5).
 
-use pallas_codec::entry::Operation::{Patch, Put};
+use pallas_codec::entry::Operation::{Increment, Patch, Put};
 use pallas_codec::entry::{RecordKey, WriteId, WritePosition};
 use pallas_wire::collection::INDEX_COLLECTION;
 use pallas_wire::index::IndexCondition;
 use pallas_wire::query::{Query, Selection};
 use pallas_wire::write::{Change, Write};
-use serde_json::json;
+use serde_json::{Value, json};
 
-use super::fixture::{COLLECTION, Fixture, convert_to_json, create_change};
+use super::fixture::{COLLECTION, Fixture, convert_to_json, create_change, create_key};
 use crate::{Consistency, ReadValue};
 
 /// Returns a device that has cached the definition of the index, which is at position 1.
@@ -107,4 +107,24 @@ fn a_page_fetches_an_uncached_record_whose_included_write_lacks_its_receipt() {
     assert_eq!(fixture.find_result(read_id).unwrap().map(convert_to_json), Ok(json!([])));
     fixture.restart();
     assert_eq!(fixture.read_record("a"), Ok(json!({"ward": "z"})));
+}
+
+#[test]
+fn a_page_that_omits_a_record_of_unknown_state_has_the_position_of_its_absence() {
+    let mut fixture = create_lagging_subscriber();
+    fixture.server.delays_frames = false;
+    assert_eq!(fixture.read_record("a"), Ok(Value::Null));
+    fixture.server.save_change(create_change("a", Put, json!({"ward": "y"})));
+    fixture.server.save_change(create_change("b", Put, json!({"ward": "x"})));
+    fixture.submit_write("a", Increment, json!({"n": 1}));
+    fixture.exchange_messages();
+    fixture.seal_log();
+    fixture.restart();
+    assert!(fixture.run_query(Query::Get { key: create_key("a") }).is_err(), "the device has a copy of the record");
+    fixture.submit_write("a", Patch, json!({"ward": "x"}));
+
+    let output = fixture.read_output(create_ward_query()).unwrap();
+
+    assert_eq!((output.position, output.is_complete), (WritePosition(1), false));
+    assert_eq!(convert_to_json(output), json!([["b", {"ward": "x"}]]));
 }

@@ -14,13 +14,17 @@ use std::ops::Range;
 use std::sync::Mutex;
 
 use itertools::iproduct;
+use pallas_codec::hash::Hash;
 use pallas_server_core::salvage::{AdoptionOptions, AdoptionReport};
 
 use self::branch::{Branch, generate_branch};
 use self::comparison::{Comparison, describe_log};
 use self::recovered_site::{RecoveredSite, Variant};
 
-/// Each of these has found a bug. They reach their cases only while the generator is unchanged.
+/// The digest of the branches that [`EARLIER_FAILED_SEEDS`] generate.
+const EARLIER_BRANCH_DIGEST: &str = "05e0740acb092969750865a219a49cbd413520075846b95c1ff82bdad2872448";
+
+/// Each of these has found a bug. They reach their cases only while they generate the same branches.
 const EARLIER_FAILED_SEEDS: [u64; 55] = [
     41,
     71,
@@ -93,6 +97,22 @@ fn random_branches_are_salvaged_in_any_order() {
 #[test]
 fn the_seeds_that_have_found_bugs_pass() {
     assert_eq!(list_failed_seeds(EARLIER_FAILED_SEEDS.into_iter()), [0; 0], "failed seeds");
+}
+
+#[test]
+fn the_seeds_that_have_found_bugs_generate_their_original_branches() {
+    let describe_branch = |seed| {
+        let Branch { log, fork_position, states, record_ids, .. } = generate_branch(seed);
+        let write_counts = states.iter().map(|state| (state.sealed_writes.len(), state.unsealed_writes.len()));
+        (fork_position.0, log.get_position().0, Vec::from_iter(write_counts), record_ids)
+    };
+    let digest =
+        Hash::compute(&serde_json::to_vec(&Vec::from_iter(EARLIER_FAILED_SEEDS.map(describe_branch))).unwrap());
+    assert_eq!(
+        digest.to_string(),
+        EARLIER_BRANCH_DIGEST,
+        "update the digest only for an added seed; a changed generator must keep the branches of the earlier ones"
+    );
 }
 
 /// Returns the number of records that needed an adoption.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use pallas_codec::hash::Hash;
 use pallas_wire::ids::{Epoch, LogPoint};
-use pallas_wire::simulation::Mutation;
+use pallas_wire::simulation::{Mutation, RareState};
 use pallas_wire::stripe::ArchiveRoot;
 use pallas_wire::stripe::{Stamp, Stripe};
 
@@ -182,6 +182,7 @@ impl Publisher {
 
     /// Makes the next publication smaller than the current one, which has no space. Returns false if none is smaller.
     pub fn reduce_publication(&mut self) -> bool {
+        RareState::PublicationReduced.record();
         let edits = self.current.as_ref().map_or(&[][..], |publication| &publication.edits);
         let unreserved_count = edits.iter().filter(|edit| !edit.has_reserved_space()).count();
         let min_count = usize::from(unreserved_count == edits.len());

@@ -1,9 +1,13 @@
 //! Rekeys across forced recoveries and branches (rules K2 to K4).
 
+use std::time::Duration;
+
 use pallas_codec::keyring::KeyId;
 use pallas_codec::rekey::{RekeyOrder, RekeyOrders};
 use pallas_wire::acceptor_message::AcceptorRequest;
 use pallas_wire::forced_recovery::OrderWithRevocations;
+use pallas_wire::holder_message::HolderResponse;
+use pallas_wire::message::DeviceBody;
 
 use super::cluster::{Cluster, create_fleet_key, create_site};
 use super::forced_recovery::{force_recovery, list_issued_writes, split_devices, start_blocked_spare};
@@ -110,4 +114,34 @@ fn no_recovery_order_gives_up_a_batch_whose_key_is_unknown() {
     cluster.servers[spare].machine.apply_rekey_order(order).unwrap();
     cluster.wait_for_state(spare, Serving);
     assert_eq!(cluster.get_log(spare), [write.id]);
+}
+
+/// Runs `cluster` while every device reports `tail_free_bytes`.
+fn run_with_tail_space(cluster: &mut Cluster, tail_free_bytes: u64, duration: Duration) {
+    let end_time = cluster.now + duration;
+    while cluster.now < end_time {
+        let report = HolderResponse::Capacity { free_bytes: 1 << 30, tail_free_bytes, is_charging: false };
+        cluster.devices.iter_mut().for_each(|device| device.acceptor.send(DeviceBody::Holder(report.clone())));
+        cluster.run_step();
+    }
+}
+
+#[test]
+fn a_rekey_starts_no_step_while_writes_wait_for_space() {
+    let mut cluster = Cluster::start_site(12);
+    cluster.save_write(0);
+    cluster.wait_until_sealed(0);
+    run_with_tail_space(&mut cluster, 0, Duration::from_secs(1));
+    let write = cluster.offer_new_write(0);
+    run_with_tail_space(&mut cluster, 0, Duration::from_secs(5));
+    cluster.servers[0].machine.apply_rekey_order(sign_order(&[0, 1])).unwrap();
+    let get_progress = |cluster: &Cluster| cluster.servers[0].machine.context.archive.get_rekey_progress();
+
+    run_with_tail_space(&mut cluster, 0, Duration::from_secs(120));
+
+    assert!(!cluster.is_saved(0, &write), "the site has space");
+    assert!(get_progress(&cluster).remaining_bytes > Some(0), "a step has rewritten the segment");
+    run_with_tail_space(&mut cluster, 1 << 30, Duration::from_secs(1));
+    cluster.wait_until_saved(0, &write);
+    cluster.wait_until(|cluster| get_progress(cluster).is_complete);
 }
