@@ -31,7 +31,6 @@ these by reading or saw them once, and none has a test.
 - If a site is too full for the origins of a restored tail, and its server dies after the first seal, that tail keeps its wrong outcomes.
 - When a rebuild frees an older copy on a full disk, `has_safe_margin` trusts holders whose fragments of records have silent damage.
 - The audit of the camp under `records` did not finish, and reported a missing position ([where-the-time-goes.md](where-the-time-goes.md#the-camp-under-records-seed-63010)).
-- With `--probe` and no beacons, idle phones that are not voters find a spare after 20 to 25 s, where those of 0.4.0 took under 5 s. Fewer packets from idle devices are the likely cause.
 - A site that has grown from 7 to 30 devices of 8 MB holds 291 attachments of 100 kB, just under three quarters of a new one. It held 297 before the changes to packs and small stores.
 - A drill passes on a deposed server with nothing sealed. A former primary's export may include discarded batches.
 
@@ -42,10 +41,10 @@ No fix was tried for these known issues:
 | `a_spare_that_lacks_the_root_names_its_holders` | Phones of 0.4 decode a site state of level 5, so it can have no further section. The voters would need a new record with those names |
 | `a_full_site_serves_a_read_of_a_record_whose_write_waits_for_space` | An answer does not say whether it includes a write in the gap, so an overlay could apply an increment twice |
 
-[link-slots.md](link-slots.md) says what stands in the way of slow hidden stations.
+[link-slow-window.md](link-slow-window.md) says what stands in the way of slow hidden stations.
 
 Gaps in the checks: only a simulated test bounds the bytes that an old disk downloads; the real one bounds those that it writes. The salvage comparison requires equal lists of conflicts only if the sources return together, and its writes have no envelopes. The simulator treats keyless markers as equivalent.
-- In `history-check --seed 9305 --devices 9 --seconds 90`, one device needed 101 s for a chunk of an attachment and 10 s for the next, on a healed and nearly idle site, and 135 writes waited behind them. After its restart, the rest took 7 s. It had been lossy and suspended, and the server had earlier detected hidden stations, so its link cost or pace is the suspect. One of 13 seeds; not repeated.
+- In `history-check --seed 9305 --devices 9 --seconds 90`, one device needed 101 s for a chunk of an attachment and 10 s for the next, on a healed and nearly idle site, and 135 writes waited behind them. After its restart, the rest took 7 s. It had been lossy and suspended, and the server had earlier detected hidden stations, so its link cost or pace is the suspect. One of 13 seeds; not repeated. A false verdict from reordered packets, which is fixed, is the likely cause; the seed was not run again.
 - In one simulator seed with a flood, erasures and a rekey, a purge logged an edit again as a conflict under a derived id, and the checker reported it as not issued. `register_repeated_change` found no original. A changed schedule lost the seed, so it is unknown which of the two is wrong.
 - Some simulator seeds fail the checks of rule E7 after a salvaged marker, and the product may be wrong. The traces suggest three gaps in the checks, which are unchanged. The check of corrections knows neither a marker that its branch never served nor a `put` whose author had missed it (640900558 and 640900655 with `--relay --erasures --floods`, at 7d3444fa). An edit that follows its own device's covered `put` is covered too (642270888). So is the progress record of an upload that began after an earlier marker (642262686). In 644060667 (`--relay --erasures --floods`) and 6200042 (all seven flags), such a marker is the record's second. In the latter it covers a device's later writes to the record that its own covered `put` created; `may_be_erased` considers only the first creation.
 - `fleet status` does not notice a rekey that headquarters has signed and the site has not applied, unless the site knows the revoked server.
