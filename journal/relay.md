@@ -93,6 +93,7 @@ Such an upload has no writes until a server has placed its content, so there was
 - The copy's first write has no chunk, and all its writes are conflicts once the original has ended. The server fetches a write only after the previous one had an effect, so an obsolete photo costs one small write.
 - The completion has no chunk either, so a listed conflict needs the author to finish within its round trip.
 - A returning author reads the copy's progress first. If that is final, it reads the descriptor into its cache and sends nothing. It leaves its own progress record, whose deletion would make a salvaged copy obsolete.
+- Its producer has the author's store tag. The first version drew a tag of its own, so the author's later deletion counted as overwriting another device's photo. That version also delivered a photo which its author had retaken, as a conflict.
 - An upload gets two copies and is not forwarded. More would take the space of the next photo's first two.
 
 ## Cost to a rebuild

@@ -23,8 +23,8 @@ impl ProducerId {
     const STORE_MARKER: [u8; 2] = [0x5a, 0xd4];
     /// The first index of an import, which has no outbox.
     const IMPORT_INDEX: u64 = 0xff_ffff;
-    /// That of the copy of a background upload, which has none either.
-    const UPLOAD_COPY_INDEX: u64 = 0xff_fffe;
+    /// The first two bytes of that of a background upload's copy, which has none either.
+    const UPLOAD_COPY_MARKER: [u8; 2] = [0xff, 0xfe];
 
     /// Returns an id that names the store `store_tag`, and keeps the last 7 bytes of this one.
     pub fn with_store_tag(mut self, store_tag: [u8; 3]) -> Self {
@@ -54,14 +54,15 @@ impl ProducerId {
         self.has_store_tag() && self.get_first_index() == Self::IMPORT_INDEX
     }
 
-    /// Returns the id under which carriers deliver the background upload `upload_id` (rule P8).
-    pub fn create_for_upload_copy(upload_id: &str) -> Self {
-        let id = Self(*Hash::compute(upload_id.as_bytes()).0.first_chunk().expect("a hash has 32 bytes"));
-        id.with_store_tag(id.get_store_tag()).with_first_index(Self::UPLOAD_COPY_INDEX)
+    /// Returns the id under which carriers deliver the background upload `upload_id` of the store `store_tag` (rule P8).
+    pub fn create_for_upload_copy(upload_id: &str, store_tag: [u8; 3]) -> Self {
+        let mut id = Self(*Hash::compute(upload_id.as_bytes()).0.first_chunk().expect("a hash has 32 bytes"));
+        id.0[5..7].copy_from_slice(&Self::UPLOAD_COPY_MARKER);
+        id.with_store_tag(store_tag)
     }
 
     pub fn is_upload_copy(self) -> bool {
-        self.has_store_tag() && self.get_first_index() == Self::UPLOAD_COPY_INDEX
+        self.has_store_tag() && self.0[5..7] == Self::UPLOAD_COPY_MARKER
     }
 
     /// Returns random bytes that distinguish the producers of one store.

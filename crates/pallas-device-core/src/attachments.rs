@@ -94,8 +94,8 @@ pub(crate) struct UploadCopy {
 }
 
 impl UploadCopy {
-    pub fn new(index: u64, attachment: &Attachment) -> Self {
-        let producer = ProducerId::create_for_upload_copy(&attachment.upload_id);
+    pub fn new(index: u64, placeholder: WriteId, attachment: &Attachment) -> Self {
+        let producer = ProducerId::create_for_upload_copy(&attachment.upload_id, placeholder.producer.get_store_tag());
         let sequence = attachment.size.div_ceil(ATTACHMENT_CHUNK_BYTES) as u64 + 2;
         Self { index, last_id: WriteId { producer, sequence } }
     }

@@ -18,14 +18,24 @@ pub fn is_placeholder_superseded<Error>(
         || read_state(&upload.create_progress_key())?.get_deletion_position().is_some())
 }
 
-/// Returns whether `admitted` belongs to the copy of an upload that its author has completed or ended (rule P8).
+/// Returns whether `admitted` belongs to the copy of an upload that its author has completed, ended or replaced (rule P8).
 pub(super) fn is_obsolete_copy<Error>(
     admitted: &AdmittedWrite,
     read_state: impl Fn(&RecordKey) -> Result<KeyState, Error>,
 ) -> Result<bool, Error> {
     let mut changes = admitted.write.changes.iter().filter(|_| admitted.write.id.producer.is_upload_copy());
     let Some(copy) = changes.find_map(|change| Attachment::parse(&change.key, &change.value)) else { return Ok(false) };
-    let state = read_state(&copy.reverse_upload_id().create_progress_key())?;
+    let (original, placeholder_key) = (copy.reverse_upload_id(), copy.key.create_placeholder_key());
+    let (placeholder, descriptor) = (read_state(&placeholder_key)?, read_state(&copy.key.create_descriptor_key())?);
+    let named = placeholder.to_record().and_then(|record| Attachment::parse(&placeholder_key, &record.value));
+    let last = if descriptor.get_version() > placeholder.get_version() { &descriptor } else { &placeholder };
+    let is_replaced = descriptor.get_version() > placeholder.get_version()
+        || named.is_none_or(|named| named.upload_id != original.upload_id);
+    // After another device's upload, the content is kept as a rejected write.
+    if is_replaced && last.get_last_device() == &*admitted.device {
+        return Ok(true);
+    }
+    let state = read_state(&original.create_progress_key())?;
     let progress = state.to_record().and_then(|record| serde_json::from_slice::<serde_json::Value>(&record.value).ok());
     Ok(state.get_deletion_position().is_some() || progress.is_some_and(|progress| !progress["final_write"].is_null()))
 }

@@ -51,6 +51,11 @@ impl KeyState {
         self.provenance.origin.get_last_position()
     }
 
+    /// Returns the name of the device that made the last effective write.
+    pub(super) fn get_last_device(&self) -> &str {
+        self.provenance.writes.get_last_device()
+    }
+
     pub(super) fn get_value_size(&self) -> usize {
         self.value.as_ref().map_or(0, Bytes::len)
     }

@@ -44,7 +44,7 @@ impl SharedTags {
     }
 
     fn record_write(&mut self, WriteId { producer, sequence }: WriteId) {
-        if !producer.has_store_tag() {
+        if !producer.has_store_tag() || producer.is_upload_copy() {
             return;
         }
         let (store_tag, first_index) = (producer.get_store_tag(), producer.get_first_index());

@@ -202,6 +202,26 @@ fn a_carrier_delivers_a_background_upload_and_its_author_adds_no_duplicate() {
 }
 
 #[test]
+fn a_delivered_upload_conflicts_with_no_other_write_of_its_author() {
+    let (mut site, _primary, devices) = Site::start(SITE_DEVICE_COUNT);
+    let mut phones = enrol_team(&mut site, ["author", "carrier"].map(String::from));
+    take_copied_photo(&mut site, &mut phones);
+    let photo = take_copied_photo(&mut site, &mut phones);
+    phones[1].node.kill();
+    phones[0].node.enqueue_write("DELETE", PHOTO_PATH, &Value::Null);
+    phones[0].node.kill();
+
+    phones[1].start_at_site(&mut site);
+    wait_until_settled(&phones[1]);
+    assert_eq!(devices[0].read_attachment(PHOTO_PATH), Some(photo));
+    phones[0].start_at_site(&mut site);
+    wait_until_settled(&phones[0]);
+
+    assert_eq!(devices[0].read_attachment(PHOTO_PATH), None);
+    assert_eq!(read_attachment_outcomes(&devices[0]), ["applied"; 2]);
+}
+
+#[test]
 fn a_carrier_delivers_no_background_upload_that_its_author_has_completed() {
     let (mut site, _primary, devices) = Site::start(SITE_DEVICE_COUNT);
     let mut phones = enrol_team(&mut site, ["author", "carrier"].map(String::from));

@@ -68,7 +68,7 @@ struct BackgroundUpload {
 impl BackgroundUpload {
     fn new(index: u64, row: Row) -> Self {
         let attachment = row.create_attachment();
-        let copy = UploadCopy::new(index, &attachment);
+        let copy = UploadCopy::new(index, row.placeholder, &attachment);
         Self { row, attachment, next_offset: 0, lost_offsets: Vec::new(), copy, inquiry: Inquiry::Due }
     }
 
