@@ -123,6 +123,26 @@ Later the first row applies, because the second misses 700 ms without reaching 5
 
 A slow seal competes with frames in their class, and was the first suspect. Ranking it below them changed neither the lag nor the end of the run. All runs of the table but the first of `apps.toml` had that change, which was not kept.
 
+### The targets
+
+Machines of 8 idle cores, one run for each figure.
+
+| Case | Result | Target | What stands in the way |
+|---|---|---|---|
+| `apps.toml --scale 0.2`: p99 lag | 2.4, 2.4 s | 5 s | |
+| Its p99 to saved | 447, 554 ms | 500 ms | Frames raise the p99 of 290 ms to 443 ms. Searches and photos add the rest, and a download takes no turn |
+| Its time from ready until current | 30.7, 38.6 s | 30 s | The link is 94 to 100% busy meanwhile. Only fewer bytes for new cards, as in the block codec, would help |
+| Its time to ready | 21.7, 22.1 s | 3 s more than without subscriptions | That run was not repeated |
+| 150 subscribers to all, at scale 0.05: p99 to saved | 386, 440, 602 ms | 700 ms | |
+| Their p99 lag | 4.5, 7.5, 9.3 s | 5 s | They need nearly all the airtime that requests leave; see the table above |
+| Link bytes for each change | 135 | 200 | |
+| 420 subscribers to all, at scale 0.02: p99 to saved | 939 ms, with a lag of 49 s | 700 ms | Not examined. The spare share grows until requests queue, and so keeps causing queues |
+| First load of 37,000 cards | 4.6, 4.8, 4.8 s; 6.7 MB; 21.6 MB | 5 s; 8 MB; 25 MB | Another seed took 6.0 s on a busier host |
+| 300 loads at once | 190 s | 180 s | [The link](snapshots.md#many-loads-at-once) |
+| 98,000 cards under the default cap; first search after a restart | They fit; 5 and 8 ms | 100 ms | |
+
+The faster catch-up does not apply among hidden stations, so it does nothing for the camp, whose subscribers wait for a drain of several minutes.
+
 ## Broadcast
 
 Calculated, not built. The lab's cell broadcasts at 6 Mbit/s, and many access points at 1. A shared frame has no history of

@@ -51,6 +51,9 @@ The runs below use `--scale 0.1`, and hold the link at 2 Mbit/s for the first mi
 | Both messages leave together, about once a second | 3.2 s | 93 s | 66% |
 | A pause also begins with a flush of 1.2 s, for the earlier writes (chosen) | 3.4 s | 38 s | 66% |
 
+**At full size the target is still missed.** One run had a p50 of 4.1 s and a p99 of 102 s, so 1% of the writes had waited for over 20 s when the spare came. The suspect, not examined, is the
+pacer: it multiplies one answer's latency by 10, so a single retransmission of 2 s stops a busy device for 20 s. The lesser of the last two latencies is the next thing to try. At 25 Mbit/s the p99 was 202 s.
+
 The lab first asks for a write's copies after 2 s, which is most of the p50. The remaining tail is the first 30 s, in which 420 devices connect.
 Batching saves little, because most devices write less than once in 3 s. So no pace alone would have sufficed: a message takes six channel accesses, and 600 a second exceed the cell.
 
@@ -62,7 +65,7 @@ The lab reported its host as a bottleneck in every outage. Each device sent its 
 each of which also woke a storage thread with the new count. Real phones pay for those too, so the product changed, and the lab's relay did not.
 
 First beacons now follow the order of the random instance ids. The 33rd lowest id then gives the site's size within about 20%, and all later beacons keep the total of 10 a second.
-A device dials one of the 32 that it has heard last, or the first senders would get all dials. The emulator's p99 lateness was 1.3, 4.4 and 11 ms in three such outages, against its limit of 5 ms, so the warning still appears at times.
+A device dials one of the 32 that it has heard last, or the first senders would get all dials. The emulator's p99 lateness was 1.3, 4.4 and 11 ms in three such outages, against its limit of 5 ms, and 0.3 to 1,200 ms at full size, so the warning still appears in most rebuilds.
 
 The first version slowed down as soon as a device had its own estimate. The first 33 senders, who had each heard only 32, then took the site for a team for 3 s. Now only a reported estimate slows the first beacon.
 
@@ -107,6 +110,24 @@ Full size, on idle machines, one run each, with and without `--set no_relay=true
 That was before the faster pace and the flush. With both, three hidden groups at `--scale 0.01` were ready after 13.9 s against 12.6 s, and drained in 24.7 s against 25.4 s.
 
 A team of eight on loopback had all 1,600 writes on every phone about 1 s after the last write. One phone delivered them within 0.6 s of its start.
+
+## The targets
+
+Single runs on idle machines, with the pace and the flush above.
+
+| Case | Result | Target |
+|---|---|---|
+| 8 phones register 200 people each (`experiments/provisional-reads/team.py`) | All see all after 7.3 s | 10 s |
+| Two are destroyed, and one returns alone (`scenarios/outreach.toml`) | No violation; two copies after 13 s at the p99 | No loss or duplicate |
+| 30 tablets, the server dead | 1.8 s for the first edit, then 0.9 s | 5 s |
+| Two copies in the reference's outage, p99 | 102 s at full size; 31 to 40 s in five runs with shorter rebuilds, and 118 s in one whose emulator stalled | 60 s |
+| The reference at full size: ready; drain | 72.5 s; 13.4 s. An earlier build without the relay took 72.0 s; 16 s | Within 5% |
+| `adverse` at full size | 86.8 s; 38.8 s. That build took 85.4 s; 43 s | Within 5% |
+| Three hidden groups at full size | 87.0 s; 44.8 s. The run above without the relay took 90.3 s; 47.9 s | Within 5% |
+| `backlog.toml --scale 0.02` with an outage of 120 s | 8.9 s; 111 s, against 10.3 s; 114 s without the relay | Within 5% |
+| A sleeping phone's wake-ups a day | 4,478, against 4,482 without the relay | No more |
+
+Only the last two rows compare one build with itself.
 
 ## Not done
 
