@@ -78,7 +78,7 @@ Not covered: power loss, PostgreSQL, a real S3 service, real Wi-Fi, and totals f
 |---|---|---|
 | Reordered packets counted as lost, so the server paced a healed link for 10 minutes | After 12 s of jitter up to 50 ms, 9 photos of 1 MB took over 120 s instead of 4 s; 0.4.0 took 8 s. Three runs did not drain within 100 s | Fixed by 6bc5bde6: 6 s. After 12 s with 25% loss, that build still took 64 s |
 | After a forced recovery, a rekey deleted a photo that the bucket's earlier state names | `--verify` failed for good in 2 of 6 runs | Fixed by 559d6d7a, and the script passes |
-| A carrier's copy of a background upload counted as another device's write | Its author's own deletion or replacement was `overwrote` | Open on the last build |
+| A carrier's copy of a background upload counted as another device's write | Its author's own deletion or replacement was `overwrote` | Fixed by e39a2c97, checked with 8 of the cases on its author's build. Two copied uploads of one name still list the first as a `conflict` |
 | A site that has grown from 7 to 30 devices holds under three quarters of a new one's photos | 321 of 440 on the last build | Open; a [lead](open-bugs.md) |
 
 Carriers also need over 90 s to drop the redundant copies of background uploads after a drain, in 3 of 3 runs. Nothing waits for
