@@ -61,6 +61,16 @@ fn a_rebuild_that_needs_slow_holders_uses_the_cheapest_and_check_predicts_it() {
     assert!((0.0..7.0).contains(&margin_seconds), "the estimate exceeds the rebuild by {margin_seconds} s");
 }
 
+/// No fragment of 6.4 kB gives this link model a long sample, so every turn is a probe.
+#[test]
+fn a_probe_of_small_fragments_fills_its_grant() {
+    let config = crate::archive::ArchiveConfig { max_data_count: 32, ..create_unspread_config() };
+    let mut site = Site::start_with(config, 128, 100_000_000);
+    site.seal_stripes(100);
+    let (duration, optimum_seconds) = (site.rebuild_from_devices(), compute_optimum(&site));
+    assert!(duration.as_secs_f64() < 2.5 * optimum_seconds, "took {duration:?}; the optimum is {optimum_seconds} s");
+}
+
 #[test]
 fn a_rebuild_follows_rates_that_swap() {
     let mut site = create_site(40, 300);
