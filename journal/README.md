@@ -37,6 +37,7 @@ Each file has one decision: its problem, the options with their numbers, and wha
 | [Abandoned copies of the tail](abandoned-copies.md) | Current |
 | [One stripe fetcher](stripe-fetcher.md) | Current |
 | [What a pull loses beside its fragments](pull-overheads.md) | Current |
+| [Pulling the small fragments of photos](small-fragments.md) | Current |
 | [Serving from the stripes](serving-from-stripes.md) | Current |
 | [Verification in place](verification-in-place.md) | Current |
 | [Restore on demand](on-demand-restore.md) | Current |

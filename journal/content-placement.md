@@ -52,6 +52,28 @@ k = 24 it is 3.75 (computed, without the tenth that headers and losses add). In 
 A fourth run on the shared machine gave 23 s, while its load generator was 1.9 s late. All photos would need 4 MB/s, two thirds of the airtime, and the requests take over half.
 So at most 3 a second fit, and the others wait on their devices. In its first 30 s a run placed under 1 a second at 60% airtime, and later over 2 at 90%. The slow start is not examined.
 
+### The limit of uploads
+
+These are single runs of the virtual site, with `--devices 150 --absent-devices 0 --roaming-devices 0 --history-mb 4 --photos 5 --serve 600,600,600`.
+
+Without photos, the requests take 55% of the airtime, and up to 71% during a seal. A megabyte of photos crosses the link 4 times, or 4.3 with headers and losses: 0.68 s.
+Its 240 stores and their acknowledgements add about 0.14 s. So a link without any idle time would carry 0.54 MB/s, or 2.7 photos a second. Five cannot fit.
+
+| Variant | Photos, MB/s | Airtime | p99 of the requests in each 20 s, ms |
+|---|--:|--:|--:|
+| Before | 0.24 | 92% | 792, 729, 658 |
+| 8 stripes at once instead of 4 | 0.23 | 91% | 603, 598, 490 |
+| A queue of 60 ms instead of 30, and a spare share of up to 58% instead of 40% | 0.32 | 98% | 798, 800, 758 |
+| **No seal is spread while content is being placed** | 0.33 | 91% | 730, 748, 1,039 |
+
+Most of the placed bytes had not been photos. A seal of up to 2 MiB went to all 150 devices, at 12.5 times its size, and after 8 s it inherited the class of subscriptions, which outranks
+uploads. Such a seal now gets its usual holders, and a scan spreads it once the link is idle. A seal without uploads beside it is spread as before.
+
+The longer queue is not kept. It also applies to subscriptions and to the later copy, whose p99 is already above its target, and it raised the median from 170 to 240 ms.
+
+What stands in the way: 9% of the airtime collides and 11% is idle, because the share falls whenever packets queue. A lower n is the only large gain left, and costs margin.
+A chunk below 48 kB has a k below 12, and then crosses the link more than 4 times.
+
 ## What stricter checks found
 
 The simulator first exempted the attachments of erasable records from most checks, and took the product's index of erasures as its oracle. It now judges them like
