@@ -50,7 +50,11 @@ impl Priority {
 
     /// A stripe overtakes the open ones of a later tier. Rank 0 is that of the pages, which name further stripes.
     pub(super) fn get_tier(self) -> (FetchReason, bool, bool) {
-        (self.reason, !self.is_ranked(), self.rank > 0)
+        (self.reason, !self.is_ranked(), !self.is_first_rank())
+    }
+
+    pub(super) fn is_first_rank(self) -> bool {
+        self.rank == 0
     }
 
     pub(super) fn is_ranked(self) -> bool {

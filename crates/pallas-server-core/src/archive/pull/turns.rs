@@ -142,9 +142,9 @@ impl StripeFetcher {
                 let range_bytes = range.len() as u64;
                 byte_count += range_bytes;
                 ranges.push((transfer.job, transfer.stripe.get_fragment_id(location.index), range));
-                // Other stripes wait for a ranked one, so no further bytes delay its turn.
+                // A read or further stripes wait for one of rank 0, so no further bytes delay its turn.
                 let is_probe_short = byte_count < min_bytes
-                    && !transfer.priority.is_ranked()
+                    && !transfer.priority.is_first_rank()
                     && transfer.stripe.fragment_size() < LONG_SAMPLE_BYTES;
                 if !is_probe_short && byte_count + range_bytes.max(max_range_bytes / 2) > max_bytes {
                     return ranges;
