@@ -9,7 +9,7 @@ use super::planner::{get_min_target_count, get_stable_target};
 use crate::archive::config::ArchiveConfig;
 use crate::archive::context::Context;
 use crate::archive::manifest::Manifest;
-use crate::archive::space::{Balances, Redundancy};
+use crate::archive::space::{Balances, Redundancy, get_safe_holder_count};
 
 /// A stripe has 256 fragment indexes, and repair needs some of them.
 const MAX_SPREAD_COUNT: usize = 240;
@@ -170,8 +170,10 @@ impl Layout {
         let min_count = get_stable_target(record_count) + data_count + FAULT_BOUND;
         let max_count = match (data_count as f64 * self.attachment_expansion.ceil()) as usize {
             max_count if max_count >= min_count => max_count,
-            // The stripe has the k of a smaller site, and no idle storage pays for its extra fragments.
-            _ if record_count < self.redundancy.get_target_count(stripe.data_count) => min_count,
+            // No idle storage pays for the extra fragments.
+            _ if self.redundancy.is_scarce() || record_count < self.redundancy.get_target_count(stripe.data_count) => {
+                min_count.max(get_safe_holder_count(data_count))
+            }
             _ => usize::MAX,
         };
         record_count.min(reduced_count).min(max_count)
@@ -226,8 +228,10 @@ mod tests {
 
     use super::*;
 
-    /// Returns the n of a stripe of 100 kB with k = 1 on a site of 30 devices, as records and as an attachment.
-    fn get_target_counts(affordable_expansion: f64) -> [usize; 2] {
+    /// Returns the n of a stripe of 100 kB on a site of 30 devices and 155 MB, as records and as an attachment.
+    fn get_target_counts(data_count: u8, stored_bytes: u64) -> [usize; 2] {
+        let redundancy = Redundancy { capacity_bytes: 155_000_000, stored_bytes };
+        let affordable_expansion = SPREAD_FILL_TARGET * redundancy.capacity_bytes as f64 / stored_bytes as f64;
         let layout = Layout {
             data_count: 7,
             device_count: 30,
@@ -237,16 +241,22 @@ mod tests {
             max_expansion: affordable_expansion,
             stripe_budget_bytes: 0.0,
             attachment_expansion: ArchiveConfig::default().attachment_expansion,
-            redundancy: Redundancy { capacity_bytes: 200_000_000, stored_bytes: 30_000_000 },
+            redundancy,
         };
         let content = StripeContent::from_stripe(Hash([0; 32]), &vec![0; 100_000]);
-        let create_stripe = |is_attachment| Stripe { content, data_count: 1, locations: Vec::new(), is_attachment };
+        let create_stripe = |is_attachment| Stripe { content, data_count, locations: Vec::new(), is_attachment };
         [false, true].map(|is_attachment| layout.get_target_count(&create_stripe(is_attachment)))
     }
 
     #[test]
     fn an_attachment_of_a_smaller_site_has_extra_copies_only_in_idle_storage() {
-        assert_eq!(get_target_counts(32.0), [20, 14]);
-        assert_eq!(get_target_counts(3.0), [8, 2 * (1 + FAULT_BOUND)]);
+        assert_eq!(get_target_counts(1, 2_000_000), [20, 14]);
+        assert_eq!(get_target_counts(1, 20_000_000), [8, 2 * (1 + FAULT_BOUND)]);
+    }
+
+    #[test]
+    fn an_attachment_loses_its_extra_fragments_before_the_expansion_falls() {
+        assert_eq!(get_target_counts(7, 20_000_000), [39, 27]);
+        assert_eq!(get_target_counts(7, 28_000_000), [39, 23]);
     }
 }
