@@ -69,6 +69,9 @@ Its 240 stores and their acknowledgements add about 0.14 s. So a link without an
 Most of the placed bytes had not been photos. A seal of up to 2 MiB went to all 150 devices, at 12.5 times its size, and after 8 s it inherited the class of subscriptions, which outranks
 uploads. Such a seal now gets its usual holders, and a scan spreads it once the link is idle. A seal without uploads beside it is spread as before.
 
+On real processes and idle machines, three seeds then saved 96, 76 and 88 of about 300 photos in 60 s, against 70 to 79 before. The p99 of the other writes was 857 and 799 ms. In the third,
+206 writes and 217 reads were still open when the run ended, which is over 1%, and 0.7 s of the load.
+
 The longer queue is not kept. It also applies to subscriptions and to the later copy, whose p99 is already above its target, and it raised the median from 170 to 240 ms.
 
 What stands in the way: 9% of the airtime collides and 11% is idle, because the share falls whenever packets queue. A lower n is the only large gain left, and costs margin.

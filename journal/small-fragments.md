@@ -30,9 +30,11 @@ One fragment is below the 11 kB that a long sample needs. So the holder stayed u
 | 4. A cell's slots for replies and repairs hold up only its own turns | 67.1 | 8.5 | Not kept: within the spread. The gaps in the log had suggested 5% |
 | 5. With 4: frames of 750 ms instead of 500 | 65.9 | | Not kept: almost within the spread, and every reply waits longer |
 | With 4, and fragments of 25 kB | 63.4 | 8.9 | |
+| 1 and 3, but no fuller probes among the first eighth of a segment's stripes | 85.3, 82.1 | | Those stripes still came at 2.4 MB/s |
+| **1 and 3, but no fuller probes behind a stripe of rank 0** | 67.2, 67.2 | | Kept. Ready after 72.9 and 72.5 s |
 
 The first form of steps 1 and 3 applied to every stripe. `a_rebuild_learns_to_use_several_cells_at_once` then took 13.8 to 13.9 s instead of 13.4, above its bound.
-So a probe adds nothing behind a page of the manifest or a dictionary, and only stripes with fragments below 16 KiB get the larger window.
+So a probe adds nothing behind a stripe of rank 0, such as a page of the manifest, and only stripes with fragments below 16 KiB get the larger window.
 
 ## What stands in the way of 1.3
 
@@ -50,3 +52,21 @@ Those 13 s are 2% of the camp's limit under `full`, and 12% under `records`. Wit
 Going lower needs a pull without windows, in which the heartbeats and keep-alives of hidden stations need no airtime.
 
 Slow holders are no cause: they took 0.1% of the airtime. Nor are the cells, whose bytes differed by under 5%.
+
+## The later copy, and 100,000 photos
+
+Real processes on idle machines, with `photo-copy.toml` and the last but one row of the steps. The earlier figures are from other seeds and machines, and
+the builds differ in more than the probes.
+
+| | Before | After | Target |
+|---|--:|--:|--:|
+| Idle site: complete copy of 300 MB after | 133 s | 106 s: 3.2 MB/s from ready on, and about 4.9 in its best 20 s | 5.3 MB/s |
+| Peak load: the same | 311, 326 s | 304, 301 s: 1.05 MB/s | 1.3 MB/s |
+| Its p99 time to saved | 1.9, 1.6 s | 1.6, 1.3 s | 1 s |
+| 100,000 photos of 40 kB: ready | 28.0 s | 17.2 s, against 11.3 to 12.8 s with 300 MB of large ones | 5 s more |
+
+At peak load the airtime is 90% during the copy, and 13% of the accesses collide, so a faster copy and a lower p99 exclude each other. On the idle site the link carries only
+21 to 31 Mbit/s for the first 30 s after ready, and 34 to 44 afterwards; the slow start is not examined. With 100,000 photos, the records and pages are 29 MB instead of 19, and serving follows
+the last page by 6.6 s, in which the link is 37% busy. That is probably the holders' hashing of 5 GB on one machine.
+
+In the camp, a build without these steps predicted 0.2 MB/s for the later copy. It was not measured again.
