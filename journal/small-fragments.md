@@ -60,7 +60,7 @@ the builds differ in more than the probes.
 
 | | Before | After | Target |
 |---|--:|--:|--:|
-| Idle site: complete copy of 300 MB after | 133 s | 106 s: 3.2 MB/s from ready on, and about 4.9 in its best 20 s | 5.3 MB/s |
+| Idle site: complete copy of 300 MB after | 133 s | 106 s: 3.2 MB/s from ready on | 5.3 MB/s |
 | Peak load: the same | 311, 326 s | 304, 301 s: 1.05 MB/s | 1.3 MB/s |
 | Its p99 time to saved | 1.9, 1.6 s | 1.6, 1.3 s | 1 s |
 | 100,000 photos of 40 kB: ready | 28.0 s | 17.2 s, against 11.3 to 12.8 s with 300 MB of large ones | 5 s more |
