@@ -31,7 +31,6 @@ these by reading or saw them once, and none has a test.
 - If a site is too full for the origins of a restored tail, and its server dies after the first seal, that tail keeps its wrong outcomes.
 - When a rebuild frees an older copy on a full disk, `has_safe_margin` trusts holders whose fragments of records have silent damage.
 - The audit of the camp under `records` did not finish, and reported a missing position ([where-the-time-goes.md](where-the-time-goes.md#the-camp-under-records-seed-63010)).
-- A site that has grown from 7 to 30 devices of 8 MB holds 291 attachments of 100 kB, just under three quarters of a new one. It held 297 before the changes to packs and small stores.
 - A drill passes on a deposed server with nothing sealed. A former primary's export may include discarded batches.
 
 No fix was tried for these known issues:
