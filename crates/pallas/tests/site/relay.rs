@@ -182,6 +182,8 @@ fn read_attachment_outcomes(reader: &Node) -> Vec<Value> {
 fn a_carrier_delivers_a_background_upload_and_its_author_adds_no_duplicate() {
     let (mut site, _primary, devices) = Site::start(SITE_DEVICE_COUNT);
     let mut phones = enrol_team(&mut site, ["author", "first", "second"].map(String::from));
+    // The second photo replaces the first.
+    take_copied_photo(&mut site, &mut phones);
     let photo = take_copied_photo(&mut site, &mut phones);
     let upload_id = phones[0].node.send_get("/v1/uploads").1["items"][0]["upload_id"].take();
     let path = format!("/v1/uploads/{}", upload_id.as_str().unwrap());

@@ -173,6 +173,9 @@ impl Client {
             }
             self.background.remove_upload(storage, &attachment.upload_id)?;
             self.discard_sent_content(&attachment);
+            // The upload was active, so all others of its name are earlier ones, which it has replaced.
+            let replaced = self.background.uploads.iter().filter(|(_, other)| other.attachment.key == attachment.key);
+            self.end_uploads(storage, replaced.map(|(&index, _)| index).collect())?;
             store_completion(storage, placeholder, UploadState { attachment, final_write: Some(write.id) }, time_ms)?;
         }
         Ok(())

@@ -253,8 +253,14 @@ impl Client {
                 .find_replacing_write(index, &self.outbox)
                 .is_some_and(|index| index < self.outbox.pending_indexes().start)
         });
+        self.end_uploads(storage, replaced.map(|(&index, _)| index).collect())
+    }
+
+    /// Ends the uploads whose placeholders have the outbox `indexes`.
+    fn end_uploads(&mut self, storage: &mut dyn Storage, indexes: Vec<u64>) -> Result<(), StorageError> {
+        let uploads = indexes.iter().filter_map(|index| self.background.uploads.get(index));
         for (attachment, time_ms) in
-            Vec::from_iter(replaced.map(|(_, upload)| (upload.attachment.clone(), upload.row.time_ms)))
+            Vec::from_iter(uploads.map(|upload| (upload.attachment.clone(), upload.row.time_ms)))
         {
             if let Ok(deletion) = ClientError::split_storage_error(self.discard_upload(storage, &attachment))? {
                 self.log_upload_end(storage, deletion, time_ms)?;
