@@ -199,7 +199,10 @@ entries, fewer than the waiting bundles have. The applying thread then decodes t
 | Up to 128 writes beyond a device's credit go first, in ordinary batches, also while backlogs wait for a seal | 20 devices that had no backlog at the start had a p50 of 29 s and a p99 of 128 s. Their turns had the lowest weight |
 | Then a backlog with over a twelfth of all waiting writes, then those below 1,000 writes, shortest first | The weights ended at 3,200 writes, so the busiest device got no more turns than a hundred others. In the run of 262 s, the last tenth of the devices took 50 s |
 
-None of them has a time of its own. A window of 120 instead of 80 ms for a bundle's chunks changed nothing while the applying thread was the limit, and was not kept.
+None of them has a time of its own. With all of them, `backlog.toml --scale 0.25` drained in 179 s on a machine of its own, with a longest pause of 1.9 s and 1.67 GB, and without relay in 184 s. That is one run
+each, so the target is reached but not held. The p99 of a device without a backlog has no result since the change.
+
+A window of 120 instead of 80 ms for a bundle's chunks changed nothing while the applying thread was the limit, and was not kept.
 
 ### Other sites
 
@@ -219,4 +222,4 @@ One run each, without a violation, and before those changes unless noted:
   turns' spacing needs 2 s to reach the link's rate.
 - **The 30 s of `adverse.toml`.** In the runs of 41 and 46 s the link is 92 to 97% busy. The live load alone takes 75% of it there.
 - **A second death.** It was ready after 31.1 s, against 24.2 s. The tail and the drain's seals add 16% to the pull, and the first saves and reads take 4.8 instead of 2.1 s, with the spare at 62% of its cores.
-  The bytes alone nearly use up the allowance of 20%.
+  The bytes alone nearly use up the allowance of 20%. That drain had ended before the death. In a run with the changes above, the death fell into the drain: 37.9 s against 25.6 s, or 1.48 times, with 30% more bytes in the pull.

@@ -108,3 +108,5 @@ At 60 GB, ingest took 70 core-s for a transfer of 163 s ([merge-policy.md](merge
 **They do not keep up with 300 Mbit/s.** On a shared machine, a spare of two cores pulled the 89 MB of a 5 GB history in 7.5 s, with the link 47% busy, and took 12 core-s. Ingest had 62% of them, QUIC 13%, the state machine 9%,
 index terms 6%, and erasure coding and the tail 4% each. No function had over 10%. The largest are those that decode the newest 3% of the history in full. Leaving those blocks compact would move that work into the drain,
 whose writes touch mostly their records.
+
+On an idle machine, the reference at 300 Mbit/s was ready after 21.5 s on two cores, against 17 to 18 s on four. It took 33 core-s, and during the pull the cores were 84% busy and the link 68%.

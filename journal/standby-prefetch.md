@@ -52,7 +52,7 @@ The prefetch adds 21 to 79 ms instead of 67 to 187. The aim of 400 ms, from a ba
 One later run had 8 cores to itself. Its p99 was 345 ms before the standby's start, 699 ms in the 10 s in which the devices connected to it, and 290 ms in the next 130 s of the prefetch. Its primary hung
 in the audit, so the checker did not judge it.
 
-A second such run had 263 ms before, and 761 ms during the prefetch, so **the aim is missed**. A trace of the turns shows two causes of the extra load:
+A second such run had 263 ms before, and 761 ms during the prefetch, and a third 407 and 699 ms, so **the aim is missed**. A trace of the turns shows two causes of the extra load:
 
 - The standby and the serving server each take a fourteenth for maintenance, and neither knows of the other's turns. The airtime rises from 55% to about 70%, and reaches 100% in single seconds.
 - The standby measures a link of 50 Mbit/s as up to 70, so it takes 9% instead of 7%, in turns of up to 28 ms.
