@@ -35,3 +35,20 @@ After a forced recovery, an app that keeps plain positions lists again after eac
 An old branch can have shown any number. So one case still skips: an app moves to another device, the old branch had run further than that device or
 the margin above can tell, and the device has just shown exactly the app's number. The request then equals a valid one. Only resuming from the
 fork for ever would end that, and every start of every such app would download all changes since the recovery. Cursors have no such case.
+
+## Versions in preconditions
+
+An `if_version` is a plain position too. Up to the device's bound, it passes only if the app has read or put the record at that version or
+a later one in the new branch, or has received the change at that position since the device's start. Otherwise it is a conflict.
+
+| Option | Why not |
+|---|---|
+| Fail it if the record was read before the recovery, and not since | Built first. It missed versions from events, receipts and other devices |
+| Fail it unless the record was read or put since | A salvaged `put`, or a read of a lower version, would let any later version pass |
+| Fail it unless exactly that version was read or put since | An app that edits from the change stream would get a conflict for each write |
+
+The cost is a needless conflict for a valid version below the bound that comes from the receipt of an edit, from another device, or from an
+event before a restart. A read ends it. A store of 0.4 that first connects after the recovery has no bound, so there it applies to all versions.
+
+A version above the bound still passes, as the README lists. So does an old one that the device has shown again for the new write: the request
+equals a valid one.

@@ -18,7 +18,7 @@ these by reading or saw them once, and none has a test.
 - A snapshot of a running process is not detected as a copy.
 - A blind `put` over the later record of a retained one is erased, also if its author saw that record in the history.
 - Two orders [share a branch](bugs/two-orders-share-a-branch.md) in 1 of 16 million cases.
-- A device from a rehearsal fences the real site. An `if_version` from before a forced recovery can still match another write at that position if the app has it only from a change event or a receipt, or from another device.
+- A device from a rehearsal fences the real site.
 - A fork's later enrolment may take an invitation from its earlier owner.
 - After an update by a standby of a later epoch, `--verify` misses the loss of the earlier value with the unsealed writes.
 - A cached row of 0.3.0 gives a false conflict if its own edit is older than the last 10,000 receipts. If the app has read its deletion on 0.3.0, its photo stays available offline.

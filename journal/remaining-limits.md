@@ -8,7 +8,6 @@ A model developer examined these for 0.4.0.
 | A row of a full outbox of 0.1.0 keeps one copy until there is space | A second would exceed the cap, and the row had one before |
 | An attachment that was accepted offline, and for which the site has no space, delays its device's later writes | Saving those first breaks promise 4, and dropping it breaks promise 5. Giving it the records' space would stop every device instead of one |
 | A later part of a history, imported alone, is refused for a record if one of its writes equals one that the site has | The log keeps no exported position, so an overlap cannot be told from a repeated write. The import lists the record, and passing all parts to one command imports it |
-| After a forced recovery, a plain position from another device skips changes if it is far above the fork, and this device has just shown the same number | The request equals a valid one. [Serving both](change-cursors.md#what-remains) would repeat all changes since the fork for ever |
 
 | Suspicion | Result |
 |---|---|

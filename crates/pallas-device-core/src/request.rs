@@ -132,11 +132,13 @@ impl ReadOutput {
 pub struct ShownVersions {
     pub(crate) branch: BranchId,
     pub(crate) versions: Vec<ShownVersion>,
+    /// The positions of the answer's changes that an earlier branch may have used too.
+    pub(crate) reused_positions: Vec<WritePosition>,
 }
 
 impl ShownVersions {
     pub fn is_empty(&self) -> bool {
-        self.versions.is_empty()
+        self.versions.is_empty() && self.reused_positions.is_empty()
     }
 }
 

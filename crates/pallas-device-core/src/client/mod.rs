@@ -60,7 +60,7 @@ use self::legacy_server::LegacyServer;
 use self::missing_writes::MissingWrites;
 pub(crate) use self::observation::Observation;
 use self::overlay::Overlay;
-use self::position_bounds::PositionBounds;
+use self::position_bounds::{PositionBounds, ShownChanges};
 pub use self::prepared_write::PreparedWrite;
 use self::progress::UploadProgress;
 pub(crate) use self::provisional::PendingEdits;
@@ -95,6 +95,7 @@ pub struct Client {
     missing_writes: MissingWrites,
     first_reads: FirstReads,
     position_bounds: PositionBounds,
+    shown_changes: ShownChanges,
     cache: Cache,
     overlay: Overlay,
     pub(crate) idempotency_keys: IdempotencyKeys,
@@ -145,6 +146,7 @@ impl Client {
             provisional: Provisional::load(storage, &cache, &outbox)?,
             cache,
             position_bounds: PositionBounds::load(storage, outbox.is_new)?,
+            shown_changes: ShownChanges::default(),
             idempotency_keys: IdempotencyKeys::load(storage)?,
             offered_end_index: outbox.indexes().end,
             missing_writes: MissingWrites::load(storage, &outbox)?,
@@ -233,6 +235,7 @@ impl Client {
         if self.outbox.set_generation(storage, epoch)? {
             self.cache.clear_entries(storage)?;
             self.position_bounds.start_generation(storage)?;
+            self.shown_changes = ShownChanges::default();
             self.provisional.start_generation(storage, &self.outbox)?;
             self.schemas.start_generation(storage)?;
             hidden_attachments::clear_retained_deletions(storage)?;

@@ -41,18 +41,31 @@ impl Client {
             shown.is_deleted = cached.is_deleted && shown.state == cached.state;
             versions.extend(shown.find_shown_version(&cached.marks));
         }
-        let (value, shown_versions) = (convert_result(result), self.collect_shown_versions(versions));
+        let mut shown_versions = self.collect_shown_versions(versions);
+        if let QueryResult::Entries(page) = &result {
+            let positions = page.items.iter().map(|entry| entry.position);
+            shown_versions
+                .reused_positions
+                .extend(positions.filter(|&position| self.position_bounds.may_be_reused(position)));
+        }
+        let value = convert_result(result);
         Ok(ReadOutput { value, source, position: snapshot.position, is_complete: true, shown_versions })
     }
 
     pub(super) fn collect_shown_versions(&self, versions: impl IntoIterator<Item = ShownVersion>) -> ShownVersions {
-        ShownVersions { branch: self.outbox.get_branch(), versions: Vec::from_iter(versions) }
+        ShownVersions {
+            branch: self.outbox.get_branch(),
+            versions: Vec::from_iter(versions),
+            reused_positions: Vec::new(),
+        }
     }
 
     pub fn record_read(&mut self, storage: &mut dyn Storage, shown: &ShownVersions) -> Result<(), StorageError> {
         // Another branch has other writes at the same positions.
-        let mut versions = shown.versions.iter().filter(|_| shown.branch == self.outbox.get_branch());
-        versions.try_for_each(|version| self.cache.record_read(storage, version))?;
+        if shown.branch == self.outbox.get_branch() {
+            shown.versions.iter().try_for_each(|version| self.cache.record_read(storage, version))?;
+            self.shown_changes.insert_positions(&shown.reused_positions);
+        }
         shown.versions.iter().for_each(|version| self.first_reads.record_marks(&self.cache, &version.key));
         Ok(())
     }

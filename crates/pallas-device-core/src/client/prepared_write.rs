@@ -197,16 +197,18 @@ impl Client {
         Ok(())
     }
 
-    /// Returns whether the app may have read `version` before a forced recovery, which gave its position to another
-    /// write (rule F7). The change of the generation has made the device lose the marks of every record that was read.
+    /// Returns whether the app may have `version` from before a forced recovery, which gave its position to another
+    /// write (rule F7). Wherever the app has it from, only a read, a `put` or a change event in the current branch
+    /// proves that the app has seen the write that now has `version`.
     fn may_predate_branch(
         &mut self,
         storage: &mut dyn Storage,
         key: &RecordKey,
         version: WritePosition,
     ) -> Result<bool, StorageError> {
-        Ok((1..=self.position_bounds.earlier.0).contains(&version.0)
-            && self.cache.load_entry(storage, key)?.marks.lacks_version())
+        Ok(self.position_bounds.may_be_reused(version)
+            && !self.shown_changes.contains(version)
+            && self.find_read_version(storage, key)? < Some(version))
     }
 }
 

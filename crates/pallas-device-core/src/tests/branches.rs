@@ -10,13 +10,13 @@ use pallas_wire::collection::RESOLVED_CONFLICT_COLLECTION;
 use pallas_wire::compatibility::Release;
 use pallas_wire::erasure::BranchPosition;
 use pallas_wire::ids::Epoch;
-use pallas_wire::query::Query;
+use pallas_wire::query::{ChangeFilter, Query};
 use pallas_wire::write::{Change, Write};
 use serde_json::{Value, json};
 
 use super::erasure::erase_record;
 use super::fixture::{COLLECTION, Fixture, Server, convert_to_json, create_change, create_key};
-use crate::{ClientError, Consistency, WriteFilter};
+use crate::{ClientError, Consistency, ReadValue, WriteFilter};
 
 const RESTORING: Result<Value, ClientError> = Err(ClientError::Refused(ReadRefusal::Restoring));
 
@@ -121,6 +121,123 @@ fn check_versions_from_another_branch(server_release: Release, is_upgraded: bool
 
     let outcomes = Vec::from_iter(fixture.server.log[4..].iter().map(|entry| entry.outcome));
     assert_eq!(outcomes, [Outcome::Applied, Outcome::Overwrote, Outcome::Conflict]);
+}
+
+/// Returns a device whose server has version 2 of the record `a`, which the app has not read.
+fn create_device_with_unread_record() -> Fixture {
+    let mut fixture = Fixture::create_online();
+    ["shared", "a"].into_iter().for_each(|id| fixture.server.save_change(create_change(id, Put, json!({"ward": 1}))));
+    fixture
+}
+
+/// Connects to a branch that forks after position 1.
+fn force_recovery(fixture: &mut Fixture) {
+    fixture.server = Server::default();
+    fixture.server.shared_position = WritePosition(1);
+    fixture.server.save_change(create_change("shared", Put, json!({"ward": 1})));
+    connect_to_new_branch(fixture);
+}
+
+/// Returns the position of the first change after the fork.
+fn read_event_position(fixture: &mut Fixture) -> WritePosition {
+    let query = Query::Changes { filter: ChangeFilter::default(), after: WritePosition(1), limit: 1 };
+    let ReadValue::Entries(page) = fixture.read_output(query).unwrap().value else { panic!("expected entries") };
+    page.items[0].position
+}
+
+fn save_conditional_put(fixture: &mut Fixture, id: &str, if_version: WritePosition) -> Outcome {
+    let change = Change { if_version: Some(if_version), ..create_change(id, Put, json!({"ward": 3})) };
+    fixture.submit_changes(vec![change]).unwrap();
+    run_for_seconds(fixture, 5);
+    fixture.server.log.last().unwrap().outcome
+}
+
+/// Gives `old_version` to another device's write to `a` in the new branch, and uses it as `if_version`.
+fn check_reused_version(fixture: &mut Fixture, old_version: WritePosition) {
+    while fixture.server.get_position() < old_version {
+        fixture.server.save_change(create_change("a", Put, json!({"ward": 2})));
+    }
+    let outcome = save_conditional_put(fixture, "a", old_version);
+    assert_eq!(outcome, Outcome::Conflict, "the stale if_version has replaced an unseen value");
+}
+
+#[test]
+fn a_version_from_an_event_of_another_branch_matches_only_after_a_read() {
+    let mut fixture = create_device_with_unread_record();
+    let old_version = read_event_position(&mut fixture);
+    force_recovery(&mut fixture);
+    check_reused_version(&mut fixture, old_version);
+
+    assert_eq!(fixture.read_record("a"), Ok(json!({"ward": 2})));
+    assert_eq!(save_conditional_put(&mut fixture, "a", old_version), Outcome::Applied);
+}
+
+#[test]
+fn a_version_from_a_receipt_of_another_branch_matches_no_other_write() {
+    for (operation, is_sealed) in [Put, Patch].into_iter().cartesian_product([false, true]) {
+        let mut fixture = create_device_with_unread_record();
+        fixture.submit_write("a", operation, json!({"ward": 4}));
+        let mut page = fixture.client.list_writes(&fixture.storage, WriteFilter::Pending, None, 1).unwrap();
+        fixture.exchange_messages();
+        let old_version = fixture.server.get_position();
+        if is_sealed {
+            fixture.seal_log();
+        }
+        force_recovery(&mut fixture);
+        let receipt = fixture.server.save_write(page.items.remove(0).write, "own");
+        assert!(receipt.position < old_version);
+        check_reused_version(&mut fixture, old_version);
+    }
+}
+
+#[test]
+fn a_version_from_another_device_matches_no_other_write_if_this_device_was_in_its_branch() {
+    let mut fixture = create_device_with_unread_record();
+    force_recovery(&mut fixture);
+    check_reused_version(&mut fixture, WritePosition(2));
+}
+
+#[test]
+fn a_version_from_an_event_of_the_new_branch_matches() {
+    let mut fixture = create_device_with_unread_record();
+    force_recovery(&mut fixture);
+    fixture.server.save_change(create_change("a", Put, json!({"ward": 2})));
+    let version = read_event_position(&mut fixture);
+    assert_eq!(save_conditional_put(&mut fixture, "a", version), Outcome::Applied);
+}
+
+#[test]
+fn a_version_from_the_receipt_of_a_put_in_the_new_branch_matches() {
+    for is_sealed in [false, true] {
+        let mut fixture = create_device_with_unread_record();
+        force_recovery(&mut fixture);
+        fixture.submit_write("a", Put, json!({}));
+        fixture.exchange_messages();
+        if is_sealed {
+            fixture.seal_log();
+        }
+        assert_eq!(save_conditional_put(&mut fixture, "a", WritePosition(2)), Outcome::Applied, "sealed: {is_sealed}");
+    }
+}
+
+/// Known issue: a version does not name its branch, and this device has no bound on the positions of the old one.
+#[test]
+#[should_panic(expected = "the stale if_version has replaced an unseen value")]
+fn a_stale_version_fails_on_a_device_that_was_not_in_its_branch() {
+    let mut fixture = Fixture::create_offline();
+    force_recovery(&mut fixture);
+    check_reused_version(&mut fixture, WritePosition(2));
+}
+
+#[test]
+fn a_stale_version_fails_after_a_read_of_a_lower_version() {
+    let mut fixture = create_device_with_unread_record();
+    fixture.server.save_change(create_change("a", Put, json!({"ward": 4})));
+    fixture.read_record("a").unwrap();
+    force_recovery(&mut fixture);
+    fixture.server.save_change(create_change("a", Put, json!({"ward": 1})));
+    assert_eq!(fixture.read_record("a"), Ok(json!({"ward": 1})));
+    check_reused_version(&mut fixture, WritePosition(3));
 }
 
 #[test]

@@ -119,6 +119,11 @@ fn find_reused_positions(status: &ServerStatus, shown_position: WritePosition) -
     positions.min().unwrap_or_default()..=shown_position.max(WritePosition(last + lost_count))
 }
 
+/// Returns the position after which the changes resume for a plain `position` that the device has just shown.
+fn find_resume_position(reused: &RangeInclusive<WritePosition>, position: WritePosition) -> WritePosition {
+    if reused.contains(&position) { *reused.start() } else { position }
+}
+
 impl Device {
     /// Notes that an app may resume the changes of `filter`, or any if that is `None`, from the position of `cursor`.
     pub(super) fn record_shown_position(&self, cursor: ChangeCursor, filter: Option<&ChangeFilter>) {
@@ -142,7 +147,7 @@ impl Device {
             Ok(create_cursor(WritePosition(number % (1 << POSITION_BIT_COUNT))))
         } else if self.shown_positions.lock().contains(create_cursor(cursor.position), filter) {
             let reused = self.fetch_reused_positions(epoch).await?;
-            Ok(create_cursor(if reused.contains(&cursor.position) { *reused.start() } else { cursor.position }))
+            Ok(create_cursor(find_resume_position(&reused, cursor.position)))
         } else {
             cursor.check_branch(epoch.branch()).map(|()| cursor)
         }
@@ -180,9 +185,8 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn the_reused_positions_start_at_the_first_fork_and_cover_those_that_the_device_has_shown() {
-        let create_recovery = |position| {
+    fn create_status(restore_points: &[u64]) -> ServerStatus {
+        let create_recovery = |&position: &u64| {
             let (epoch, excluded_devices, salvage_devices, salvaged_write_count, incomplete_ranges) =
                 Default::default();
             let restore_point = WritePosition(position);
@@ -195,12 +199,31 @@ mod tests {
                 incomplete_ranges,
             }
         };
-        let status =
-            ServerStatus { forced_recoveries: [640_000, 40].map(create_recovery).into(), ..Default::default() };
+        ServerStatus { forced_recoveries: restore_points.iter().map(create_recovery).collect(), ..Default::default() }
+    }
 
+    #[test]
+    fn the_reused_positions_start_at_the_first_fork_and_cover_those_that_the_device_has_shown() {
+        let status = create_status(&[640_000, 40]);
         for (shown_position, expected_end) in [(0, 650_000), (700_000, 700_000)] {
             let positions = find_reused_positions(&status, WritePosition(shown_position));
             assert_eq!(positions, WritePosition(40)..=WritePosition(expected_end));
         }
+    }
+
+    /// Known issue: the request equals that of an app that resumes from this device's list.
+    #[test]
+    #[should_panic(expected = "the changes of the new branch are skipped")]
+    fn a_plain_position_from_another_device_far_above_the_fork_skips_no_changes() {
+        // Another device has shown position 5,000 in the old branch, and a list of this one shows it in the new branch.
+        let (fork_position, old_position) = (WritePosition(40), WritePosition(5000));
+        let cursor = ChangeCursor { position: old_position, branch: Some(1) };
+        let mut shown_positions = ShownPositions::default();
+        shown_positions.insert(cursor, None);
+        let reused = find_reused_positions(&create_status(&[fork_position.0]), fork_position);
+
+        let is_accepted = shown_positions.contains(cursor, &ChangeFilter::default());
+        let resume_position = is_accepted.then(|| find_resume_position(&reused, old_position));
+        assert!(resume_position <= Some(fork_position), "the changes of the new branch are skipped");
     }
 }
