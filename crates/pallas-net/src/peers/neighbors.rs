@@ -273,6 +273,8 @@ mod tests {
             beacon_count += 1;
             let device = &mut devices[usize::from(sender)];
             device.record_own_beacon(now, |_| false);
+            // `Timer::start` draws from the same range, but without a seed.
+            device.beacon_timer.fraction = rng.random_range(0.5..1.5);
             let beacon =
                 BeaconFields { instance_id: ids[usize::from(sender)], ..create_beacon(device.get_own_count(), false) };
             for (device, _) in devices.iter_mut().zip(0..).filter(|&(_, index): &(_, u16)| index != sender) {

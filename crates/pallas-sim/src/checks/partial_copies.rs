@@ -13,16 +13,22 @@ use crate::violation::Check;
 
 #[derive(Default)]
 pub(crate) struct PartialCopyMonitor {
-    /// The holders on which each fragment was intact when they began to compute digests for an epoch.
-    intact_fragments: BTreeMap<Epoch, BTreeMap<FragmentId, BTreeSet<HolderId>>>,
+    /// The fragments that were intact when their stores began to compute digests for an epoch, under each holder id that
+    /// the store has had. The value is the store's current holder id.
+    intact_fragments: BTreeMap<Epoch, BTreeMap<(HolderId, FragmentId), HolderId>>,
 }
 
 impl PartialCopyMonitor {
-    /// Records that `device` has received a request of `epoch` for digests.
-    pub fn record_request(&mut self, device: Holder<'_>, epoch: Epoch) {
+    /// Records that `device` has received a request of `epoch` for digests. Its store may answer for any of
+    /// `holder_ids`, which it has had (rule I2).
+    pub fn record_request(&mut self, device: Holder<'_>, holder_ids: &BTreeSet<HolderId>, epoch: Epoch) {
+        let intact = self.intact_fragments.entry(epoch).or_default();
         let ids = device.storage.list_fragments().into_iter().map(|(id, _)| id);
         for id in ids.filter(|&id| device.storage.has_fragment(id)) {
-            self.intact_fragments.entry(epoch).or_default().entry(id).or_default().insert(device.id);
+            intact.insert((device.id, id), device.id);
+            for &holder_id in holder_ids {
+                intact.entry((holder_id, id)).or_insert(device.id);
+            }
         }
     }
 
@@ -38,9 +44,8 @@ impl PartialCopyMonitor {
         for stripe in manifest.iter_required_stripes().filter(|stripe| !has_file(stripe.hash())) {
             let mut counts = BTreeMap::<HolderId, usize>::new();
             for location in &stripe.locations {
-                let holders = intact.and_then(|holders| holders.get(&stripe.get_fragment_id(location.index)));
-                // A store that has taken a new id may answer for the holder id that it had before (rule I2).
-                if let Some(&holder) = holders.and_then(|holders| holders.get(&location.holder).or(holders.first())) {
+                let fragment = (location.holder, stripe.get_fragment_id(location.index));
+                if let Some(&holder) = intact.and_then(|intact| intact.get(&fragment)) {
                     *counts.entry(holder).or_default() += 1;
                 }
             }

@@ -1,18 +1,19 @@
 //! Checks the uploads of attachments (rules A1 to A4).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use pallas_codec::entry::{LogEntry, Operation, Outcome, RecordKey, WriteId};
+use pallas_codec::entry::{LogEntry, Operation, Outcome, RecordKey, WriteId, WritePosition};
 use pallas_codec::hash::Hash;
-use pallas_server_core::annotation::is_generated_by_salvage;
+use pallas_server_core::annotation::{generate_write_id, is_generated_by_salvage};
 use pallas_wire::attachment::{ATTACHMENT_CHUNK_BYTES, Attachment, get_progress_id, is_progress_key};
 use pallas_wire::collection::{ATTACHMENT_COLLECTION, CHUNK_COLLECTION};
 use pallas_wire::ids::BranchId;
 use pallas_wire::register::RegisterValue;
 use pallas_wire::stripe::Stripe;
+use pallas_wire::write::Write;
 
 use super::History;
 use super::erasure::iter_markers;
@@ -44,9 +45,29 @@ pub(crate) struct UploadMonitor {
     pub named_stripes: BTreeMap<(BranchId, WriteId), Arc<Stripe>>,
     /// The keys of the chunks in each stripe of content.
     pub stripe_chunks: BTreeMap<Hash, Vec<RecordKey>>,
+    /// The writes with which adoptions change descriptors (rule F8).
+    adopting_writes: BTreeSet<WriteId>,
 }
 
 impl UploadMonitor {
+    /// Records `write`, which a salvage has planned for a log of `entry_count` entries, if it adopts a descriptor. Of all
+    /// generated writes, only an adoption's has an id that is the hash of a position and of the write's keys.
+    pub fn record_planned_write(&mut self, write: &Write, entry_count: usize) {
+        /// The bytes of a generated producer id that hold its prefix and the label of a branch.
+        const PREFIX_BYTES: usize = 4;
+        let keys = Vec::from_iter(write.changes.iter().map(|change| &change.key));
+        let is_hashed_position = |position| {
+            let identity = postcard::to_stdvec(&(WritePosition(position), &keys)).expect("keys are serializable");
+            generate_write_id(0, &identity).producer.0[PREFIX_BYTES..] == write.id.producer.0[PREFIX_BYTES..]
+        };
+        if is_generated_by_salvage(write.id)
+            && keys.iter().any(|key| key.collection == ATTACHMENT_COLLECTION)
+            && (0..=entry_count as u64).rev().any(is_hashed_position)
+        {
+            self.adopting_writes.insert(write.id);
+        }
+    }
+
     /// Returns the upload whose chunk, progress record, placeholder or descriptor `entry` puts.
     pub fn find_upload(&self, entry: &LogEntry) -> Option<&IssuedUpload> {
         match Attachment::parse(&entry.key, &entry.value) {
@@ -113,7 +134,7 @@ impl UploadMonitor {
         let Some(start) = earlier.iter().rposition(is_placeholder) else { return };
         // An erasure of the previous descriptor is no write of the name, so it does not prevent an adoption (rule F8).
         let is_adopted_after_erasure = |other: &LogEntry| {
-            is_generated_by_salvage(entry.write_id)
+            self.adopting_writes.contains(&entry.write_id)
                 && (!prevents_adoption(other)
                     || iter_markers(earlier).any(|(_, marker)| marker.write_id == other.write_id))
         };

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use pallas_codec::keyring::KeyId;
+use pallas_server_core::ServerState;
 
 use super::{Scenario, StageResult};
 use crate::environment::Situation;
@@ -10,7 +11,8 @@ use crate::violation::Check;
 
 /// A rewrite needs space for a second copy of a stripe.
 const MIN_CAP_BYTES: u64 = 1 << 20;
-/// The operator undoes a fault that has shrunk a cap below that, once the status has reported a shortage for this long.
+/// The operator undoes a fault that has shrunk a cap below that, once the status has reported a shortage for this long,
+/// and only if the stores confirm it.
 const SHORTAGE_TIMEOUT: Duration = Duration::from_secs(60);
 
 impl Scenario<'_> {
@@ -23,14 +25,16 @@ impl Scenario<'_> {
         let mut deadline = self.world.environment.now + SHORTAGE_TIMEOUT;
         self.wait_until("the history has the current key", |scenario| {
             let now = scenario.world.environment.now;
-            let mut servers = scenario.world.servers.iter().flat_map(|node| &node.process);
-            if servers.all(|process| {
-                process.machine.archive().get_space_status().is_none_or(|space| space.shortage.is_none())
-            }) {
-                deadline = now + SHORTAGE_TIMEOUT;
-            }
-            for node in scenario.world.devices.iter_mut().filter(|_| now >= deadline) {
-                node.storage.cap_bytes = node.storage.cap_bytes.max(MIN_CAP_BYTES);
+            let serving = scenario.world.servers.iter().filter(|node| node.get_state() == Some(ServerState::Serving));
+            let mut statuses = serving.filter_map(|node| node.process.as_ref()?.machine.archive().get_space_status());
+            match statuses.find(|status| status.shortage.is_some()) {
+                None => deadline = now + SHORTAGE_TIMEOUT,
+                Some(status) if now >= deadline && scenario.is_shortage_confirmed(&status) => {
+                    for node in &mut scenario.world.devices {
+                        node.storage.cap_bytes = node.storage.cap_bytes.max(MIN_CAP_BYTES);
+                    }
+                }
+                Some(_) => {}
             }
             scenario.get_key_id() == KeyId::INITIAL || scenario.is_rewrite_complete() || scenario.has_missing_holder()
         })?;

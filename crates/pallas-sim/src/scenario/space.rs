@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use pallas_device_core::PendingUpload;
 use pallas_device_core::space::SpaceUsage;
 use pallas_device_core::storage::{Storage, Table};
 use pallas_server_core::ServerState;
@@ -111,29 +112,40 @@ impl Scenario<'_> {
         })
     }
 
+    /// Returns whether the stores of the reachable devices lack the space for which `status` reports a shortage.
+    pub(super) fn is_shortage_confirmed(&self, status: &SpaceStatus) -> bool {
+        status.shortage.is_some_and(|shortage| {
+            let clients = self.list_clients(&self.list_reachable_devices());
+            self.count_devices_with_space(&clients, shortage, status.unsealed_bytes) < REQUIRED_DEVICE_COUNT
+        })
+    }
+
     /// A server talks to either one of two clones, so a device counts only if both have the space.
     fn count_devices_with_space(&self, devices: &[usize], shortage: Shortage, unsealed_bytes: u64) -> usize {
-        let mut has_space = BTreeMap::new();
+        let (mut has_space, chunk_bytes) = (BTreeMap::new(), self.measure_waiting_chunk(devices));
         for node in devices.iter().map(|&index| &self.world.devices[index]) {
-            *has_space.entry(node.member.device_key).or_insert(true) &= self.has_space(node, shortage, unsealed_bytes);
+            *has_space.entry(node.member.device_key).or_insert(true) &=
+                self.has_space(node, shortage, unsealed_bytes, chunk_bytes);
         }
         has_space.into_values().filter(|&has_space| has_space).count()
     }
 
-    /// Returns the size of the largest first chunk of an upload that the log lacks. Content is placed uncompressed.
-    fn measure_unlogged_chunk(&self) -> u64 {
+    /// Returns the size of the largest first chunk that waits on one of the running `devices`, for an upload that the log
+    /// has begun. A device does not list a cancelled upload. Content is placed uncompressed.
+    fn measure_waiting_chunk(&self, devices: &[usize]) -> u64 {
         let log = self.world.history.get_entries(self.get_branch());
-        let uploads = self.world.history.uploads.issued.values().map(|upload| &upload.attachment);
-        let unlogged = uploads.filter(|upload| {
-            log.iter().any(|entry| entry.key == upload.create_progress_key())
-                && log.iter().all(|entry| entry.key != upload.create_chunk_key(0))
+        let nodes = devices.iter().map(|&index| &self.world.devices[index]);
+        let uploads = nodes.filter_map(|node| node.machine()?.list_uploads(&node.storage).ok()).flatten();
+        let waiting = uploads.filter(|PendingUpload { attachment, .. }| {
+            log.iter().any(|entry| entry.key == attachment.create_progress_key())
+                && log.iter().all(|entry| entry.key != attachment.create_chunk_key(0))
         });
-        unlogged.map(|upload| upload.size.min(ATTACHMENT_CHUNK_BYTES) as u64).max().unwrap_or(0)
+        waiting.map(|upload| upload.remaining_bytes.min(ATTACHMENT_CHUNK_BYTES) as u64).max().unwrap_or(0)
     }
 
     /// Decides from the true contents of its store whether `node` could take the unsealed writes and the largest next
     /// write under rules B2 and B3. Fragments that the server could delete count as free.
-    fn has_space(&self, node: &DeviceNode, shortage: Shortage, unsealed_bytes: u64) -> bool {
+    fn has_space(&self, node: &DeviceNode, shortage: Shortage, unsealed_bytes: u64, chunk_bytes: u64) -> bool {
         let value = self.world.monitor.register.get_committed_value().expect("a server is serving");
         let usage = node.storage.get_usage();
         let garbage_bytes = self.world.monitor.archive.sum_garbage_bytes(&self.world.history, value, node.as_holder());
@@ -143,7 +155,7 @@ impl Scenario<'_> {
         let attachment_bytes = self.world.measure_pending_small_attachment();
         let (write_bytes, headroom_percent) = match shortage {
             Shortage::Records => (1_100 + (13 * settings.padding_bytes).max(attachment_bytes) as u64, 4),
-            Shortage::Attachments => (LARGE_WRITE_COMPRESSED_BYTES.max(self.measure_unlogged_chunk()), 8),
+            Shortage::Attachments => (LARGE_WRITE_COMPRESSED_BYTES.max(chunk_bytes), 8),
         };
         let root_bytes = value.archive.manifest.as_ref().map_or(0, |root| u64::from(root.content.size));
         let seal_bytes = root_bytes + METADATA_BYTES + unsealed_bytes + write_bytes;

@@ -1,6 +1,6 @@
 //! The driver of a simulated device. It holds back messages and results until their transaction is fsynced.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use pallas_codec::entry::WriteId;
@@ -61,6 +61,8 @@ pub(crate) struct DeviceNode {
     pub member: Member,
     /// The identity that the store had before any damage.
     pub original_member: Option<Member>,
+    /// The holder ids of all identities that the store has had.
+    pub holder_ids: BTreeSet<HolderId>,
     /// How far faults have lowered the storage cap. The operator may restore up to this much, once.
     pub cap_reduction_bytes: u64,
     pub storage: SimulatedStorage,
@@ -100,6 +102,7 @@ impl DeviceNode {
         Self {
             member: Member { device_key: credential.peer.key, store_id: StoreId::default() },
             original_member: None,
+            holder_ids: BTreeSet::new(),
             cap_reduction_bytes: 0,
             credential,
             storage,
@@ -176,6 +179,7 @@ impl World {
         };
         node.storage.sync_changes();
         (node.member, node.original_member) = (machine.acceptor().member(), machine.acceptor().original_member());
+        node.holder_ids.extend([node.member.into(), node.get_holder_id()]);
         environment.print_trace(format_args!("d{index} starts with store id {:?}", node.member.store_id));
         let clock = ProcessClock::start(environment);
         node.process = Some(DeviceProcess {
@@ -236,7 +240,8 @@ impl World {
         self.observe_custody_reply(index, &input);
         self.run_transaction(index, |process, now, storage| process.machine.handle_input(now, storage, input));
         if let Some(epoch) = digest_epoch {
-            self.monitor.partial_copies.record_request(self.devices[index].as_holder(), epoch);
+            let node = &self.devices[index];
+            self.monitor.partial_copies.record_request(node.as_holder(), &node.holder_ids, epoch);
         }
         self.release_outputs(index);
     }

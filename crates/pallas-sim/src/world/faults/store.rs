@@ -112,7 +112,11 @@ impl World {
         self.mark_forgetful(index);
         let original = &self.devices[index];
         let clone = DeviceNode::with_storage(original.credential.clone(), original.storage.copy_synced_state());
-        self.devices.push(DeviceNode { is_revoked: original.is_revoked, ..clone });
+        self.devices.push(DeviceNode {
+            is_revoked: original.is_revoked,
+            holder_ids: original.holder_ids.clone(),
+            ..clone
+        });
         Some(())
     }
 

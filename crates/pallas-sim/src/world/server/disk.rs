@@ -308,6 +308,10 @@ impl World {
                     }
                     Ok(WorkOutput::Planned { result: Ok(writes), .. }) => {
                         self.history.salvaged_writes.extend(writes.iter().map(|admitted| (branch, admitted.write.id)));
+                        let entry_count = self.history.get_entries(branch).len();
+                        for admitted in writes {
+                            self.history.uploads.record_planned_write(&admitted.write, entry_count);
+                        }
                     }
                     _ => {}
                 }
