@@ -37,6 +37,8 @@ No fix was tried for these known issues:
 
 | Case | Reason |
 |---|---|
+| `a_second_salvaged_erasure_keeps_an_unfinished_upload_that_follows_the_first` | Seed 642262686 ([verdicts](bugs/checks-of-rule-e7.md)). `covers_record` finds an unfinished upload only through the lists of informed writes, and a device states its `earlier_markers` only with the creation of a record. It would have to state them with an upload, or the server would have to scan the collection's progress records |
+| `unlogged_content_is_deleted_if_it_fills_one_of_five_devices` | Such content is deleted only after a publication, which needs space on five devices. The status reports the shortage. Two of 47,500 simulator seeds (642242530 and 643971425, rule B4) |
 | `a_spare_that_lacks_the_root_names_its_holders` | Phones of 0.4 decode a site state of level 5, so it can have no further section. The voters would need a new record with those names |
 | `a_full_site_serves_a_read_of_a_record_whose_write_waits_for_space` | An answer does not say whether it includes a write in the gap, so an overlay could apply an increment twice |
 
@@ -45,7 +47,6 @@ No fix was tried for these known issues:
 Gaps in the checks: only a simulated test bounds the bytes that an old disk downloads; the real one bounds those that it writes. The salvage comparison requires equal lists of conflicts only if the sources return together, and its writes have no envelopes. The simulator treats keyless markers as equivalent.
 - In `history-check --seed 9305 --devices 9 --seconds 90`, one device needed 101 s for a chunk of an attachment and 10 s for the next, on a healed and nearly idle site, and 135 writes waited behind them. After its restart, the rest took 7 s. It had been lossy and suspended, and the server had earlier detected hidden stations, so its link cost or pace is the suspect. One of 13 seeds; not repeated. A false verdict from reordered packets, which is fixed, is the likely cause; the seed was not run again.
 - In one simulator seed with a flood, erasures and a rekey, a purge logged an edit again as a conflict under a derived id, and the checker reported it as not issued. `register_repeated_change` found no original. A changed schedule lost the seed, so it is unknown which of the two is wrong.
-- Some simulator seeds fail the checks of rule E7 after a salvaged marker, and the product may be wrong. The traces suggest three gaps in the checks, which are unchanged. The check of corrections knows neither a marker that its branch never served nor a `put` whose author had missed it (640900558 and 640900655 with `--relay --erasures --floods`, at 7d3444fa). An edit that follows its own device's covered `put` is covered too (642270888). So is the progress record of an upload that began after an earlier marker (642262686). In 644060667 (`--relay --erasures --floods`) and 6200042 (all seven flags), such a marker is the record's second. In the latter it covers a device's later writes to the record that its own covered `put` created; `may_be_erased` considers only the first creation.
+- Simulator seeds 640900558 and 640900655 (`--relay --erasures --floods`, at 7d3444fa) failed the check of corrections. They look like the [gaps in that check](bugs/checks-of-rule-e7.md), but were not replayed with its fix.
 - `fleet status` does not notice a rekey that headquarters has signed and the site has not applied, unless the site knows the revoked server.
-- Content whose write was not logged is deleted only after a publication. If a shrunken cap leaves it filling one of just five usable devices, no publication fits, and writes wait until a device returns or space is added. The status reports the shortage. Two of 47,500 simulator seeds (642242530 and 643971425, rule B4, on the day of 0.5.0).
 - A survey's deletion of an erased descriptor can turn a later background upload of that name into a listed conflict.

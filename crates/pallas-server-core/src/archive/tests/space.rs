@@ -1,9 +1,10 @@
+use pallas_wire::content::ContentChunk;
 use pallas_wire::ids::{BatchPosition, LogPoint};
 
 use super::sealing::start_site_with_staged_merge;
 use super::site::*;
-use crate::archive::SpaceUse;
 use crate::archive::status::{JobKind, Shortage, SpaceStatus};
+use crate::archive::{PendingChunk, SpaceUse};
 
 /// Reserves and saves a batch of one entry, as admission does.
 fn save_batch(site: &mut Site) {
@@ -86,4 +87,28 @@ fn admission_leaves_the_space_of_a_running_seal_that_has_lost_a_holder() {
 
     assert_eq!(get_admissible_bytes(&site), 0);
     site.run_until(Site::is_sealed);
+}
+
+#[test]
+#[should_panic(expected = "unlogged content blocks the seal")]
+fn unlogged_content_is_deleted_if_it_fills_one_of_five_devices() {
+    let mut site = Site::start_with(create_config(), 5, 2_000_000);
+    let sum_stored_bytes =
+        |site: &Site| site.devices[0].storage.entries.values().map(|value| value.len() as u64).sum::<u64>();
+    let chunk = PendingChunk::new(ContentChunk { id: "photo/0".into(), value: vec![1; 250_000].into() });
+    site.archive.place_content(site.now, &mut site.presence, &mut site.link, std::slice::from_ref(&chunk));
+    site.run_until(|_| chunk.get_reference().is_some());
+    let content_bytes = sum_stored_bytes(&site);
+    assert!(content_bytes > 20 * ENTRY_BYTES as u64, "{content_bytes}");
+
+    site.devices[0].storage.capacity_bytes = Some(content_bytes);
+    site.connect(0..5);
+    drop(chunk);
+    save_batch(&mut site);
+    site.run_for(10 * MINUTE);
+
+    let is_sealed_without_added_space = site.is_sealed();
+    set_capacities(&mut site, 2_000_000);
+    site.run_until(Site::is_sealed);
+    assert!(is_sealed_without_added_space, "unlogged content blocks the seal");
 }

@@ -306,6 +306,32 @@ fn a_salvaged_erasure_keeps_a_later_upload_whose_record_is_created_afterwards() 
     }
 }
 
+/// Logs the first `change_count` changes of an upload after an erasure that both logs share. Returns that log after it has
+/// salvaged a second erasure of the record.
+fn salvage_second_erasure_after_upload(change_count: usize) -> TestLog {
+    let (mut log, ..) = create_fork();
+    log.erase_patient();
+    let (mut branch, fork_position) = (log.clone(), log.get_position());
+    branch.save_changes(ErasureMarker::create_changes("second".into(), ErasureReason::Record, &[create_key("1")]));
+    log.save_changes(create_photo_changes("new")[..change_count].into());
+    assert!(log.has_text("bytes of new"));
+    salvage_branch(&mut log, &branch, fork_position);
+    log
+}
+
+#[test]
+fn a_second_salvaged_erasure_keeps_a_finished_upload_that_follows_the_first() {
+    let mut log = salvage_second_erasure_after_upload(3);
+    log.save_change("1", Put, r#"{"note":"new"}"#);
+    assert!(log.has_patient("new"));
+}
+
+#[test]
+#[should_panic(expected = "the unfinished upload is erased")]
+fn a_second_salvaged_erasure_keeps_an_unfinished_upload_that_follows_the_first() {
+    assert!(salvage_second_erasure_after_upload(2).has_text("bytes of new"), "the unfinished upload is erased");
+}
+
 #[test]
 fn a_rejected_marker_is_planned_again() {
     let (mut log, mut branch, fork_position) = create_fork();

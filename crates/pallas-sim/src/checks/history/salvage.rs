@@ -165,6 +165,20 @@ impl History {
                 replaced_positions.extend(later.map(|edit| (branch, edit.position)));
                 continue;
             }
+            // It may restore an earlier `put` if the authors of all later own writes had missed a marker (rules E4 and E7).
+            let has_missed_erasure = |entry: &LogEntry| {
+                self.has_missed_erasure(entry.write_id, key) || self.follows_own_covered_put(branch, entry)
+            };
+            let unlisted =
+                Vec::from_iter(own.iter().copied().filter(|entry| !is_edit(entry) || !is_listed_again(entry)));
+            if let Some(index) = unlisted.iter().rposition(|entry| !has_missed_erasure(entry))
+                && before != after
+                && unlisted[index].operation == Operation::Put
+                && after.is_some_and(|number| parse_number(&unlisted[index].value) == Some(number))
+            {
+                replaced_positions.extend(unlisted[index + 1..].iter().map(|entry| (branch, entry.position)));
+                continue;
+            }
             let (mut is_kept, mut replaced_put) = (keeps_own_writes(&sources), None);
             // Up to a later creation, the own writes lose their effect: also an informed edit has no record then.
             for entry in covered {
@@ -187,6 +201,27 @@ impl History {
     pub(super) fn may_be_erased_by_salvage(&self, branch: BranchId, entry: &LogEntry) -> bool {
         self.may_be_covered(branch, entry)
             || self.has_missed_erasure(entry.write_id, self.erasures.get_owning_record(&entry.key))
+            || self.follows_own_covered_put(branch, entry)
+    }
+
+    /// Returns whether `entry` changes a `put` of its own device that had missed a marker, before `branch` has salvaged that
+    /// marker. Its author has then changed the erased record, and no later one (rule E7).
+    fn follows_own_covered_put(&self, branch: BranchId, entry: &LogEntry) -> bool {
+        let log = &self.logs[&branch];
+        let earlier = log.entries[..entry.position.0 as usize - 1].iter().rev();
+        let bases = earlier.filter(|other| other.key == entry.key && other.outcome.is_effective() && !is_edit(other));
+        let own_puts = bases.take_while(|base| base.operation == Operation::Put && base.device == entry.device);
+        let is_offered_in_branch = self.known_markers.get(&entry.write_id).is_none_or(|known| known.branch == branch);
+        let markers = self.erasures.marker_writes.iter().filter(|(marker_id, key)| {
+            **key == entry.key && log.first_indexes.get(marker_id).is_none_or(|&index| index as u64 >= entry.position.0)
+        });
+        let has_covered_base = |marker_id| {
+            // If a server has served the marker, a later `put` may be an informed creation.
+            let put_count =
+                if self.is_logged_elsewhere(branch, marker_id) { is_edit(entry).into() } else { usize::MAX };
+            own_puts.clone().take(put_count).any(|put| self.has_missed_marker(put.write_id, marker_id))
+        };
+        is_offered_in_branch && markers.map(|(&marker_id, _)| marker_id).any(has_covered_base)
     }
 
     /// Returns whether `entry` is an own write of `branch` that a later salvaged marker could have erased with its record.
