@@ -68,6 +68,9 @@ pub enum FullCopyReason {
     SmallHistory,
     #[error("the connected devices could not verify the records with a margin of 4 devices")]
     NoMargin,
+    /// Their frames leave too little time for the sections of a busy site. See journal/on-demand-restore.md.
+    #[error("some devices cannot hear each other, so fetching records on demand would be too slow")]
+    HiddenStations,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -590,7 +593,12 @@ impl Restore {
             missing.map(|stripe| estimate_pull_airtime(&context.link.costs, stripe, |_| true)).sum();
         let has_gaps = self.manifest.segments.iter().any(|segment| segment.has_gaps);
         let is_small = airtime < context.config.min_on_demand_saving && !airtime.is_zero();
-        let reasons = [has_gaps.then_some(FullCopyReason::Gaps), is_small.then_some(FullCopyReason::SmallHistory)];
+        let reasons = [
+            has_gaps.then_some(FullCopyReason::Gaps),
+            is_small.then_some(FullCopyReason::SmallHistory),
+            (context.link.has_hidden_stations(context.now) && !airtime.is_zero())
+                .then_some(FullCopyReason::HiddenStations),
+        ];
         self.full_copy_reason = context.state.full_copy_requirement.or(reasons.into_iter().flatten().next());
         for OutlinedPage { stripes, digests } in pages {
             let mut has_remote_stripe = false;

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use pallas_wire::airtime::LinkLoad;
 use pallas_wire::stripe::Stripe;
 
 use super::site::*;
@@ -139,13 +140,21 @@ fn only_the_page_without_a_margin_is_copied_first() {
 
 #[test]
 fn a_spare_copies_everything_first_and_says_why() {
-    for expected in [FullCopyReason::SmallHistory, FullCopyReason::Recovery, FullCopyReason::NoMargin] {
+    for expected in [
+        FullCopyReason::SmallHistory,
+        FullCopyReason::Recovery,
+        FullCopyReason::NoMargin,
+        FullCopyReason::HiddenStations,
+    ] {
         let mut site = start_site(if expected == FullCopyReason::SmallHistory { MINUTE } else { Duration::ZERO });
         let blocks = list_blocks(&site);
         site.start_server(MemoryFiles::default());
         match expected {
             FullCopyReason::Recovery => site.archive.require_full_copy(expected),
             FullCopyReason::NoMargin => lower_margin(&mut site, &blocks, 3),
+            FullCopyReason::HiddenStations => site
+                .link
+                .record_load(site.now, LinkLoad { hidden_hint_count: DEVICE_COUNT as u64, ..LinkLoad::default() }),
             _ => {}
         }
 
