@@ -74,6 +74,13 @@ fn uploads_beside_erasures_and_forced_recoveries_cause_no_violation() {
 }
 
 #[test]
+fn a_page_that_equals_a_subpage_of_its_publication_keeps_the_listed_fragments() {
+    for (seed, is_upload_forced) in [(650_841_973, false), (650_902_385, false), (651_043_549, true)] {
+        assert_eq!(run_seed(seed, Options { is_upload_forced, ..Options::default() }).violations, [].into());
+    }
+}
+
+#[test]
 fn a_seed_replays_exactly_and_differs_from_the_next() {
     let run_range = |seeds| run_seeds(seeds, |seed| run_seed(seed, Options::default()));
     assert_eq!(run_range(0..10), run_range(0..10));

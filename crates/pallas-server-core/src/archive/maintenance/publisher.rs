@@ -230,7 +230,12 @@ impl Publisher {
     ) {
         let Some(publication) = &mut self.current else { return };
         publication.metadata_jobs.push(job);
-        new_stripes.into_iter().for_each(|stripe| publication.manifest.insert_stripe(stripe));
+        // A page can equal a subpage of the same publication, whose parent already lists the first placement.
+        for stripe in new_stripes {
+            if publication.manifest.get_stripe(stripe.hash()).is_none() {
+                publication.manifest.insert_stripe(stripe);
+            }
+        }
         let (space_use, work) = match publication.step {
             Step::PlacingSubpages => (publication.get_pages_mut().space_use, publication.build_pages(hashes)),
             Step::PlacingPages => (SpaceUse::Manifest, publication.build_root(hashes)),
