@@ -7,6 +7,8 @@ use crate::harness::{Node, Site, wait_for_value, wait_until};
 use crate::space::{generate_photo, get_shortage, set_suspended};
 
 const PHOTO_KEY: &str = "patients/ada/attachments/wound";
+/// The phone's own storage lets a full site place up to 2.3 MB more, so a photo that has to wait must exceed that.
+const WAITING_PHOTO_BYTES: usize = 3_500_000;
 
 fn put_photo(device: &Node, key: &str, query: &str, photo: Vec<u8>) -> (u16, Value) {
     let response = device.build_request("PUT", &format!("/v1/records/{key}?{query}")).body(photo).send().unwrap();
@@ -65,7 +67,7 @@ fn add_space(site: &mut Site) -> Vec<Node> {
 
 #[test]
 fn records_pass_a_background_photo_that_waits_for_space_and_others_see_its_placeholder() {
-    let photo = generate_photo(3_000_000, 1);
+    let photo = generate_photo(WAITING_PHOTO_BYTES, 1);
     let (mut site, _primary, devices, phone) =
         start_full_site("32MB", |phone| drop(enqueue_photo(phone, PHOTO_KEY, "background=true", photo.clone())));
 
@@ -89,8 +91,9 @@ fn records_pass_a_background_photo_that_waits_for_space_and_others_see_its_place
 #[test]
 fn a_completion_overrides_no_later_upload_or_deletion() {
     let keys = ["replaced", "deleted", "kept"].map(|name| format!("patients/ada/attachments/{name}"));
-    let (mut site, _primary, devices, phone) = start_full_site("32MB", |phone| {
-        keys.iter().for_each(|key| drop(enqueue_photo(phone, key, "background=true", generate_photo(2_000_000, 1))));
+    let (mut site, _primary, devices, phone) = start_full_site("56MB", |phone| {
+        keys.iter()
+            .for_each(|key| drop(enqueue_photo(phone, key, "background=true", generate_photo(WAITING_PHOTO_BYTES, 1))));
     });
     phone.save_write("PUT", "visits/second", &json!({}));
     assert_eq!(list_placeholder_names(&devices[0]), ["deleted", "kept", "replaced"]);
@@ -102,22 +105,26 @@ fn a_completion_overrides_no_later_upload_or_deletion() {
 
     wait_until("the phone has uploaded all", || list_uploads(&phone).is_empty());
     let actual = keys.map(|key| devices[1].read_attachment(&key));
-    assert!(actual == [Some("newer".into()), None, Some(generate_photo(2_000_000, 1))]);
+    assert!(actual == [Some("newer".into()), None, Some(generate_photo(WAITING_PHOTO_BYTES, 1))]);
 }
 
 #[test]
 fn a_phone_with_waiting_photos_accepts_records_and_saves_them_after_a_cancellation() {
     let mut write_ids = Vec::new();
-    let (_site, primary, devices, phone) = start_full_site("16MB", |phone| {
+    let (_site, primary, devices, phone) = start_full_site("28MB", |phone| {
         for index in 0.. {
-            let (code, body) =
-                put_photo(phone, &format!("patients/{index}/attachments/a"), "", generate_photo(2_000_000, index));
+            let (code, body) = put_photo(
+                phone,
+                &format!("patients/{index}/attachments/a"),
+                "",
+                generate_photo(WAITING_PHOTO_BYTES, index),
+            );
             let Some(write_id) = body["write_id"].as_str() else { return assert_eq!(code, 507) };
             write_ids.push(write_id.to_owned());
         }
     });
     wait_until("the phone waits for space", || phone.get_status()["is_waiting_for_space"] == true);
-    for index in 0..20 {
+    for index in 0..35 {
         devices[0].save_write(
             "PUT",
             &format!("stock/{index}"),
@@ -127,13 +134,13 @@ fn a_phone_with_waiting_photos_accepts_records_and_saves_them_after_a_cancellati
     primary.wait_until_sealed();
 
     let visit_ids = Vec::from_iter(
-        (0..100).map(|index| phone.enqueue_write("PUT", &format!("visits/{index}"), &json!({"ward": 1}))),
+        (0..175).map(|index| phone.enqueue_write("PUT", &format!("visits/{index}"), &json!({"ward": 1}))),
     );
 
     let uploads = list_uploads(&phone);
     assert!(uploads.len() == write_ids.len() && uploads.len() >= 2, "{uploads:?}");
     assert!(uploads.iter().all(|upload| cancel_upload(&phone, upload) == 200));
-    assert_eq!(phone.wait_until_saved(&visit_ids[99])["outcome"], "applied");
+    assert_eq!(phone.wait_until_saved(&visit_ids[174])["outcome"], "applied");
     assert!(write_ids.iter().all(|id| phone.wait_until_saved(id)["outcome"] == "conflict"));
     assert_eq!(devices[0].read_attachment("patients/0/attachments/a"), None);
     assert_eq!(cancel_upload(&phone, &uploads[0]), 404);
