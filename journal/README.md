@@ -152,5 +152,6 @@ Each file has one decision: its problem, the options with their numbers, and wha
 - [The final checks of 0.3.0](release-0.3.0-checks.md)
 - [The last simulator campaigns of 0.3.0](release-0.3.0-simulation.md)
 - [The checks of 0.4.0](release-0.4.0-checks.md)
+- [The checks of 0.5.0](release-0.5.0-checks.md)
 - [The independent check of the promises of 0.5.0](promise-check-0.5.md)
 - [Failed fsyncs, and assumptions about libraries](code-review.md)

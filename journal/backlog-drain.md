@@ -200,7 +200,7 @@ entries, fewer than the waiting bundles have. The applying thread then decodes t
 | Then a backlog with over a twelfth of all waiting writes, then those below 1,000 writes, shortest first | The weights ended at 3,200 writes, so the busiest device got no more turns than a hundred others. In the run of 262 s, the last tenth of the devices took 50 s |
 
 None of them has a time of its own. With all of them, `backlog.toml --scale 0.25` drained in 179 s on a machine of its own, with a longest pause of 1.9 s and 1.67 GB, and without relay in 184 s. That is one run
-each, so the target is reached but not held. The p99 of a device without a backlog has no result since the change.
+each, so the target is reached but not held. The last section has more runs.
 
 A window of 120 instead of 80 ms for a bundle's chunks changed nothing while the applying thread was the limit, and was not kept.
 
@@ -217,6 +217,10 @@ One run each, without a violation, and before those changes unless noted:
 
 ### What stands in the way of the other targets
 
+- **180 s, and pauses of 2 s.** Three seeds on 8 cores took 169, 179 and 181 s, with longest pauses of 2.0, 1.9 and 3.0 s and at most 1.7 GB. In the fastest, the link was 93% busy, and three quarters of its bytes went down,
+  as tail fragments and stripes. In the slowest, the host was saturated: 1% of the packets were 38 ms late, and the link was 79% busy.
+- **A device without a backlog.** Its p50 is now 0.8 s and its p99 6.0 s, instead of 29 and 128 s (one run). The link was 95% busy, and the host delayed 1% of the requests by 0.5 s. The rest of the p99 is not explained.
+- **Two cores, and small caps.** One run each with those changes took 237 s, with the spare at 97% of its cores, and 342 s, with the link 94% busy and twice the bytes going down.
 - **The reference's 12 s.** In three runs of 15.0 to 15.5 s, the first 2 s are reserved for each device's first write and for reads. The link is then 86 to 87% busy, and the spare uses half of its cores. It carries
   35 MB, which is 5.6 s of airtime; the rest is the channel accesses of live requests. A turn of about 75 writes takes 400 B for each. Blocks for such turns would save about 6 MB, or 1.3 s, and the
   turns' spacing needs 2 s to reach the link's rate.

@@ -49,6 +49,29 @@ packet. After 1 s the server asked 21 further holders, and after 4 s it pulled t
 Each figure is one run on an idle machine. The two changes were not measured apart. A smaller window alone was rejected by count: the slots carry under
 100 kB/s, so the 7 MB of the camp's tail would take as long as pulling all records.
 
+## Hidden stations copy the records first
+
+With those turns, the camp served after 81 and 98 s instead of 134, but was ready only after 277 and 299 s. For five minutes it saved a few dozen writes a second, with a tenth
+of the link in use. The whole stripes that the timeouts pulled had hidden this. The likely cause is that the frames of slow hidden stations give the sections few slots, and that
+those of 700 subscriptions wait in the same queue as the backlogs'. No log of the rounds confirms it.
+
+| Ready, s; then the drain | Sections on demand | **Records first** |
+|---|--:|--:|
+| The camp | 277, 299; over 500 | 137, 140; 236, as `records` |
+| The reference with two hidden groups | 51; 141 | 84; 47, as `full` |
+| The same at `--scale 0.1` | 20, 38 | 24.5 |
+
+A spare now copies the records first if it knows of hidden stations when it has read the manifest. That costs the second site 33 s until ready, although its backlog is saved 50 s sooner.
+Slow devices would be the better condition, but they connect after that decision. The camp has not run under `on-demand` since.
+
+## At 100 GB
+
+One run on four machines, before those turns: ready after 41.6 s (target 30), drained after 62 s, a p99 of 1.1 s meanwhile, and a complete copy after 33 minutes (45). The checker found no violation.
+The 104 MB of dictionaries, outlines and small segments alone take 16.7 s at the link's rate, and the tail's sections and the overheads make that 145 MB. The first saves and reads then take 6.7 s on a link that is
+98% busy. Only a smaller table of identifiers would remove enough bytes, and it makes the history a tenth larger again.
+
+At 20 GB the spare serves after 15 s, and the first saves and the 1,000 reads take 4.4 s more, because most of them wait for a round. The p99 while cold is 1.3 to 1.6 s, at 90% airtime; the copy would have to take longer to lower it.
+
 ## At 20 GB
 
 One run of `scenarios/on-demand.toml` on an idle machine, before the rounds of the tail were batched. The reference under `full` stored 338 MB, and was ready after 71 s.

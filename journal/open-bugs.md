@@ -30,7 +30,12 @@ these by reading or saw them once, and none has a test.
 - A history that a release before 0.4 imported in three or more chunks can make a replaced attachment look old.
 - If a site is too full for the origins of a restored tail, and its server dies after the first seal, that tail keeps its wrong outcomes.
 - When a rebuild frees an older copy on a full disk, `has_safe_margin` trusts holders whose fragments of records have silent damage.
-- The audit of the camp under `records` did not finish, and reported a missing position ([where-the-time-goes.md](where-the-time-goes.md#the-camp-under-records-seed-63010)).
+- In the camp, [photos are placed at 0.2 MB/s](where-the-time-goes.md#the-camp-under-full-seed-64103) while 62% of the airtime is idle, and the writes behind them wait. It has no smaller reproduction.
+- In the camp, 700 first loads took over 600 s in four of nine set-ups, on a server of 5 cores whose disk had no space for decoded blocks. The others took 6 to 9 minutes.
+- Two concurrent answers may show different versions of a record that the app has never read. If a full store takes only the higher one's marks and the device restarts, a later `put` could miss its conflict.
+- `follows_erasure` takes `UNMATCHED_VERSION` for a version from after the erasure. Only a write without a known marker gets there, and no path to both is known.
+- Two relay copies of one author's uploads of the same name list the first as a conflict.
+- Once, a device answered 404 for a photo with a current version, saying that a chunk was erased, and returned it 7 s later.
 - A drill passes on a deposed server with nothing sealed. A former primary's export may include discarded batches.
 
 No fix was tried for these known issues:
@@ -45,7 +50,6 @@ No fix was tried for these known issues:
 [link-slow-window.md](link-slow-window.md) says what stands in the way of slow hidden stations.
 
 Gaps in the checks: only a simulated test bounds the bytes that an old disk downloads; the real one bounds those that it writes. The salvage comparison requires equal lists of conflicts only if the sources return together, and its writes have no envelopes. The simulator treats keyless markers as equivalent.
-- In `history-check --seed 9305 --devices 9 --seconds 90`, one device needed 101 s for a chunk of an attachment and 10 s for the next, on a healed and nearly idle site, and 135 writes waited behind them. After its restart, the rest took 7 s. It had been lossy and suspended, and the server had earlier detected hidden stations, so its link cost or pace is the suspect. One of 13 seeds; not repeated. A false verdict from reordered packets, which is fixed, is the likely cause; the seed was not run again.
 - In one simulator seed with a flood, erasures and a rekey, a purge logged an edit again as a conflict under a derived id, and the checker reported it as not issued. `register_repeated_change` found no original. A changed schedule lost the seed, so it is unknown which of the two is wrong.
 - Simulator seeds 640900558 and 640900655 (`--relay --erasures --floods`, at 7d3444fa) failed the check of corrections. They look like the [gaps in that check](bugs/checks-of-rule-e7.md), but were not replayed with its fix.
 - `fleet status` does not notice a rekey that headquarters has signed and the site has not applied, unless the site knows the revoked server.

@@ -14,6 +14,156 @@ A fourth repeated the rows, the camp and each policy.
 A fifth asks whether the camp passes its audit, and whether `on-demand` is ready as quickly at 100 GB. Each needs four machines' memory for an hour.
 A sixth runs the release's campaigns, which take 100 core-hours, and real power losses, pauses and partitions. A seventh measures the release.
 
+### Release 0.5.0
+
+The rows ran on seeds 64201 to 64203 with the product's code of about 119addd5, and the camps on seeds 64101 to 64103 with that of about 052edeef. Later commits changed standbys and first trials among hidden
+stations, the probes of a segment's first stripes, scarce storage, preconditions after a forced recovery, and `on-demand` among hidden stations. [performance.md](../docs/performance.md) has the ranges and the limits.
+
+0.4.0 and this release alternated on one machine for each seed, under one build of the lab, with their data on its disk:
+
+| Seed | Ready, s: 0.4.0 | 0.5.0 | Drain, s: 0.4.0 | 0.5.0 | Spare's CPU, s: 0.4.0 | 0.5.0 | p99 to saved, ms: 0.4.0 | 0.5.0 |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| 64201 | 76.2 | 71.7 | 16.6 | 14.3 | 91 | 44 | 218 | 283 |
+| 64202 | 74.9 | 72.5 | 14.2 | 13.4 | 94 | 46 | 231 | 292 |
+| 64203, whose host delayed 1% of 0.5.0's packets by 67 ms | 75.8 | 74.3 | 17.4 | 26.2 | 101 | 58 | 220 | 1,053 |
+
+| Row | Worst run | Target | What stands in the way |
+|---|--:|--:|---|
+| 50; 25; 15 Mbit/s | 74; 144; 260 s | 68; 140; 230 | The pull has 96% of the airtime, and moves 378 MB for 345 stored: [the overheads](link-rate-probes.md#results-and-what-stands-in-the-way) |
+| 3 cells of 20; 300 Mbit/s; 5 cells of 150 | 61; 17; 14 s | 62; 18; 14 | Met |
+| `pockets`; `adverse` with 3 hidden groups | 67; 132 s | 77; 150 | Met. The second settled in all three runs, about 320 s after ready |
+| 2; 3 hidden groups; `adverse` | 85; 89; 88 s | 75; 78; 80 | [Windows, guards and collisions](link-slow-window.md#what-stands-in-the-way) |
+| The camp: `full`; `records` | 1.46; 1.52 times | 1.3 | See below |
+| `on-demand` at 20; 100 GB | 20; 42 s | 18; 30 | [The eager bytes, and the first reads](on-demand-restore.md#at-100-gb) |
+| A long drain; its longest pause | 181; 3.0 s | 180; 2 | [The link, and the host](backlog-drain.md#what-stands-in-the-way-of-the-other-targets) |
+| `apps`: p99 to saved; from ready until current | 635 ms; 39 s | 500; 30 | [The link](push.md#the-targets). Ready took 22 s with subscriptions and without |
+| Two relay copies, p99 | 29, 92, 102 s | 60 | [The pace](relay.md#two-copies-within-60-s). Without relay, one run each of the reference, `adverse`, two hidden groups and the drain was at most 2% faster |
+| 420 subscribers to all, p99 to saved; a first load; 300 loads | 635 ms; 5.4 s; 197 s | 700; 5; 180 | [The link](push.md#the-targets) |
+
+The policies, in one run each unless performance.md has three. Without photos, `records` is the same as `full`.
+
+| Ready; drain; complete copy, in s | `full` | `records` | `on-demand` |
+|---|---|---|---|
+| The reference | 72; 14; 70 | | 19; 20; 364 |
+| `adverse` | 87; 39; 83 | 92; 44; 87 | 29; 52; 547 |
+| `pockets` | 66; 5; 65 | | 14; 4; 170 |
+| `departing-holders`: the first spare, and then the second | 74; 15; 72, and 153; 21; 151 | | 19; 18; none, and 101; 27; 450 |
+| The camp | 901; over 410; 896 | 140; 198; hours | [Now like `records`](on-demand-restore.md#hidden-stations-copy-the-records-first) |
+
+#### The reference, seed 64202
+
+Ready after **72.5 s**. The limit is **55.2 s**: the 345.0 MB to copy, at 1 × 50 Mbit/s. The ratio is 1.31.
+
+| Phase | Ends at | Lasts | Server computing | On disk | Sending | Waiting | Airtime | Collided | Up | Down | Dropped packets |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| discovery and election | 0.6 s | 0.6 s | 7.2% | 0.0% | 11.3% | 81.5% | 77.9% | 8.3% | 635.5 kB | 547.6 kB | 2 |
+| handshakes, tail and manifest | 2.5 s | 2.0 s | 11.4% | 0.0% | 14.4% | 74.2% | 93.8% | 9.2% | 2.2 MB | 1.8 MB | 5 |
+| pull, until serving | 70.2 s | 67.6 s | 14.9% | 1.7% | 0.7% | 82.7% | 96.0% | 5.6% | 376.0 MB | 2.9 MB | 14 |
+| first saves and reads, until ready | 72.5 s | 2.3 s | 47.0% | 0.0% | 15.2% | 37.8% | 80.0% | 9.9% | 2.2 MB | 2.4 MB | 12 |
+| rest of the drain | 83.5 s | 11.1 s | 44.7% | 0.9% | 24.8% | 29.6% | 93.0% | 14.3% | 15.2 MB | 17.3 MB | 40 |
+
+| A device | Devices | 50% | 90% | Last | Why the last were last |
+|---|--:|--:|--:|--:|---|
+| has joined the new epoch | 418 | 1.8 s | 2.3 s | 27.6 s | 2 were out of range, 39 waited |
+| has sent its fragments | 418 | 35.5 s | 68.7 s | 70.2 s | 5 were out of range, 18 had more work, 18 waited |
+| has had a write saved | 418 | 71.2 s | 71.7 s | 72.0 s; 1 never | 3 were out of range, 38 waited |
+| has drained its backlog | 418 | 78.8 s | 82.1 s | 83.6 s; 2 never | 2 were out of range, 29 had more work, 10 waited |
+
+| The first 71.7 s: until 90% of the devices have saved | Computing | On disk | Sending | Waiting |
+|---|--:|--:|--:|--:|
+| The server, of 4 cores | 15.7% | 1.6% | 1.6% | 81.1% |
+| A connected device, of one core | 0.2% | 0.0% | 0.2% | 99.6% |
+
+They waited for the link in 95.7% of that time, and beside an idle link in 4.3%.
+
+| Request | Count | p50 | p99 | Unfinished |
+|---|--:|--:|--:|--:|
+| Time to saved | 14150 | 107.9 ms | 291.6 ms | 0 |
+| Confirmed read | 18089 | 103.4 ms | 293.4 ms | 45 |
+
+#### The camp under `full`, seed 64103
+
+Of nine camps, four ended in their set-up, because 700 first loads took over the lab's 600 s. The runs had default uploads, and their durations were cut to 14 to 24 minutes.
+
+Ready after **915.4 s**. The limit is **625.2 s**: the 7.0 GB to copy, at 3 × 30 Mbit/s. The ratio is 1.46.
+
+| Phase | Ends at | Lasts | Server computing | On disk | Sending | Waiting | Airtime | Collided | Up | Down | Dropped packets |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| discovery and election | 1.7 s | 1.7 s | 2.1% | 0.0% | 4.4% | 93.6% | 60.4% | 35.9% | 878.2 kB | 881.1 kB | 587 |
+| handshakes, tail and manifest | 33.5 s | 31.8 s | 12.8% | 1.3% | 1.1% | 84.9% | 75.2% | 12.1% | 233.7 MB | 3.9 MB | 1701 |
+| pull, until serving | 909.0 s | 875.5 s | 16.7% | 3.1% | 0.6% | 79.7% | 82.4% | 13.0% | 7.5 GB | 58.1 MB | 85511 |
+| first saves and reads, until ready | 915.4 s | 6.4 s | 39.4% | 1.6% | 7.7% | 51.4% | 33.3% | 15.0% | 1.6 MB | 5.7 MB | 402 |
+| rest of the drain (unfinished) | 1319.9 s | 404.6 s | 48.4% | 0.7% | 15.7% | 35.3% | 38.4% | 5.3% | 194.2 MB | 713.0 MB | 839 |
+
+| A device | Devices | 50% | 90% | Last | Why the last were last |
+|---|--:|--:|--:|--:|---|
+| has joined the new epoch | 698 | 4.1 s | 6.1 s | 53.9 s | 11 were out of range, 40 had a slow radio, 18 waited |
+| has sent its fragments | 698 | 723.4 s | 800.9 s | 906.3 s | 27 were out of range, 3 had a slow radio, 31 had more work, 8 waited |
+| has had a write saved | 698 | 910.9 s | 911.9 s | 1059.0 s | 13 were out of range, 50 had a slow radio, 6 waited |
+| has drained its backlog | 698 | 1055.7 s | 1136.2 s | 1313.9 s; 22 never | 35 were out of range, 2 had a slow radio, 24 had more work, 8 waited |
+| has current subscriptions | 698 | 1038.3 s | 1141.0 s | 1316.4 s; 2 never | 63 were out of range, 2 had a slow radio, 4 waited |
+
+| The first 911.9 s: until 90% of the devices have saved | Computing | On disk | Sending | Waiting |
+|---|--:|--:|--:|--:|
+| The server, of 4 cores | 16.6% | 3.0% | 0.6% | 79.7% |
+| A connected device, of one core | 0.1% | 0.0% | 0.3% | 99.5% |
+
+They waited for the link in 82.0% of that time, and beside an idle link in 18.0%.
+
+| Request | Count | p50 | p99 | Unfinished |
+|---|--:|--:|--:|--:|
+| Time to saved | 13932 | 426.5 ms | 5275.6 ms | 1 |
+| Confirmed read | 18148 | 412.9 ms | 4575.2 ms | 123 |
+| Search | 635 | 441.1 ms | 4829.2 ms | 4 |
+| Photo, until saved | 12 | 6451.2 ms | 1126170.6 ms | 0 |
+| Download of a photo | 18 | 2592.8 ms | - | 2 |
+| Lag of a subscription | 10526 | 1478.7 ms | 3360.8 ms | 0 |
+
+The [fuller probes](small-fragments.md) gained nothing here, although they took a third off the virtual camp. The real pull has 13% of collisions and 85,000 dropped packets, and 18% of its airtime is idle,
+where the virtual one has 3% and 12%. The virtual camp lacks whatever causes that, and it was not found. The last tenth of the devices took 105 s; most had more fragments or were out of range.
+
+**The drain did not end.** The records' backlogs drained within four minutes for 90% of the devices. But the server placed photos at about 0.2 MB/s, with 38% of the airtime in use, and 125 of 224 were unfinished.
+Each holds up its author's later writes, so 50,000 writes were unsaved after seven minutes, and the audit of seed 64101 gave up after 90 s without a saved write. The same ended the audit of one camp under `on-demand`.
+Under `records`, whose outage is short, the site settled. The only finished audit of a camp is that of seed 64002 under `on-demand`, on the code of 58bbb166, and it found no wrong answer.
+The position that unfinished audits report as missing is probably a photo's, because the lab reads those positions last.
+
+#### The camp under `records`, seed 64101
+
+Ready after **139.6 s**. The limit is **92.1 s**: the 1.0 GB to copy, at 3 × 30 Mbit/s. The ratio is 1.52.
+
+| Phase | Ends at | Lasts | Server computing | On disk | Sending | Waiting | Airtime | Collided | Up | Down | Dropped packets |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| discovery and election | 1.7 s | 1.7 s | 1.7% | 0.0% | 4.7% | 93.5% | 78.6% | 45.5% | 947.0 kB | 951.0 kB | 853 |
+| handshakes, tail and manifest | 30.7 s | 29.1 s | 11.2% | 1.7% | 1.2% | 85.9% | 77.9% | 13.3% | 218.1 MB | 4.1 MB | 1509 |
+| pull, until serving | 135.0 s | 104.3 s | 21.7% | 2.4% | 0.9% | 75.0% | 84.7% | 10.5% | 923.4 MB | 10.7 MB | 4848 |
+| first saves and reads, until ready | 139.6 s | 4.6 s | 40.1% | 0.0% | 8.7% | 51.3% | 41.4% | 17.0% | 1.5 MB | 4.7 MB | 325 |
+| rest of the drain | 332.8 s | 193.2 s | 39.0% | 0.6% | 16.1% | 44.3% | 43.8% | 8.2% | 149.2 MB | 350.0 MB | 2489 |
+| copy of the deferred attachments (unfinished) | 719.8 s | 387.0 s | 33.5% | 0.4% | 13.4% | 52.7% | 37.6% | 6.5% | 257.2 MB | 582.3 MB | 1936 |
+
+| A device | Devices | 50% | 90% | Last | Why the last were last |
+|---|--:|--:|--:|--:|---|
+| has joined the new epoch | 698 | 3.4 s | 5.6 s | 40.7 s | 8 were out of range, 56 had a slow radio, 5 waited |
+| has sent its fragments | 698 | 53.1 s | 117.0 s | 131.7 s | 4 were out of range, 8 had a slow radio, 57 had more work |
+| has had a write saved | 698 | 137.2 s | 137.7 s | 219.2 s | 11 were out of range, 45 had a slow radio, 13 waited |
+| has drained its backlog | 698 | 164.9 s | 187.3 s | 333.0 s | 8 were out of range, 30 had a slow radio, 20 had more work, 11 waited |
+| has current subscriptions | 698 | 135.2 s | 523.2 s | 719.6 s | 69 were out of range |
+
+| The first 137.7 s: until 90% of the devices have saved | Computing | On disk | Sending | Waiting |
+|---|--:|--:|--:|--:|
+| The server, of 4 cores | 19.9% | 2.2% | 1.2% | 76.7% |
+| A connected device, of one core | 0.2% | 0.1% | 0.3% | 99.4% |
+
+They waited for the link in 82.7% of that time, and beside an idle link in 17.3%.
+
+| Request | Count | p50 | p99 | Unfinished |
+|---|--:|--:|--:|--:|
+| Time to saved | 14535 | 436.7 ms | 6238.2 ms | 3 |
+| Confirmed read | 17916 | 418.6 ms | 4554.8 ms | 136 |
+| Search | 616 | 445.2 ms | 4444.2 ms | 3 |
+| Photo, until saved | 12 | 6598.7 ms | 284164.1 ms | 0 |
+| Download of a photo | 18 | 1246.2 ms | 6033.4 ms | 0 |
+| Lag of a subscription | 10851 | 1490.9 ms | 3369.0 ms | 0 |
+
 ### After the rate probes, the relay and the stored index terms
 
 Commit ff9ebb49, seeds 63301 to 63303 on one preload. It lacks the later backlogs among hidden stations, the unpaced streams and the long turns of an idle copy.
