@@ -11,6 +11,7 @@ measurements, and [promise-check-0.5.md](promise-check-0.5.md) the independent c
 | `random.toml`, seeds 645000 to 645199 | e0363cbf | **4 do not settle.** None lost a write or gave a wrong answer |
 | `machine-faults.toml` on 8 machines, seed 64011 | b7ba3664 | No violation in 89,923 writes |
 | The same, seed 64012 | 6b858275 | No violation in 89,712 writes |
+| 237 black-box regression cases | 6c177a73 | 230 pass. Seven stop in an outdated set-up. Of updated copies on an earlier build, six passed, and one got the documented warning that a rekey is due |
 | Scarce storage, and seals beside uploads: the server and two devices destroyed | about 73a76449 | No loss in 12 runs on real processes |
 
 ## The simulator

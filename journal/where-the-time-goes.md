@@ -124,7 +124,7 @@ where the virtual one has 3% and 12%. The virtual camp lacks whatever causes tha
 
 **The drain did not end.** The records' backlogs drained within four minutes for 90% of the devices. But the server placed photos at about 0.2 MB/s, with 38% of the airtime in use, and 125 of 224 were unfinished.
 Each holds up its author's later writes, so 50,000 writes were unsaved after seven minutes, and the audit of seed 64101 gave up after 90 s without a saved write. The same ended the audit of one camp under `on-demand`.
-Under `records`, whose outage is short, the site settled. The only finished audit of a camp is that of seed 64002 under `on-demand`, on the code of 58bbb166, and it found no wrong answer.
+Under `records`, whose outage is short, the site settled. The audits of seed 64103 under `full` and of seed 64101 under `records` finished, and found no wrong answer. The first had drained 11 minutes after ready, four of them without load.
 The position that unfinished audits report as missing is probably a photo's, because the lab reads those positions last.
 
 #### The camp under `records`, seed 64101
